@@ -19,6 +19,7 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.view.EncodedShape;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
@@ -173,7 +174,7 @@ public final class SimulatedViews {
 
     private Object readPage(int nodeId, ReadRequest request, ByteWriter rows) {
         return call(nodeId, (client, onResult) -> {
-            PreparedRead read = client.prepare(ViewModel.SHAPE);
+            PreparedRead read = client.prepare(EncodedShape.of(ViewModel.SHAPE));
             Page localPage = read.tryRead(request, rows);
             if (localPage != null) {
                 onResult.accept(localPage);

@@ -6,9 +6,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.view.EncodedShape;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.protocol.view.ReadShape;
+import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -16,6 +19,9 @@ import io.lockstep.simulation.NetworkConditions;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.type.SqlType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +46,8 @@ class ViewRoutingTest {
         boolean isAnswered = views.<Boolean>call(
                 0,
                 (client, onResult) -> onResult.accept(
-                        client.prepare(ViewModel.SHAPE).tryRead(requestPage(1), new ByteWriter()) != null));
+                        client.prepare(EncodedShape.of(ViewModel.SHAPE)).tryRead(requestPage(1), new ByteWriter())
+                                != null));
         assertThat(isAnswered).isTrue();
     }
 
@@ -70,7 +77,7 @@ class ViewRoutingTest {
     void onePublicationReleasesManyLocalWaits() {
         long cut = views.model.getLatestCut() + 1;
         List<LoopFuture<Boolean>> waits = views.call(0, (client, onResult) -> {
-            PreparedRead read = client.prepare(ViewModel.SHAPE);
+            PreparedRead read = client.prepare(EncodedShape.of(ViewModel.SHAPE));
             onResult.accept(Stream.generate(() -> read.awaitLocalCut(requestPage(cut), SECONDS.toNanos(5)))
                     .limit(1000)
                     .toList());
@@ -84,8 +91,22 @@ class ViewRoutingTest {
     private LoopFuture<Boolean> startLocalWait(long cut) {
         return views.call(
                 0,
-                (client, onResult) -> onResult.accept(
-                        client.prepare(ViewModel.SHAPE).awaitLocalCut(requestPage(cut), SECONDS.toNanos(5))));
+                (client, onResult) -> onResult.accept(client.prepare(EncodedShape.of(ViewModel.SHAPE))
+                        .awaitLocalCut(requestPage(cut), SECONDS.toNanos(5))));
+    }
+
+    @Test
+    void largeShapeIsNotCompiledWithinTheCall() {
+        Expression wideValue = new Expression.Literal("a".repeat(EncodedShape.MAX_SMALL_BYTES), SqlType.TEXT);
+        var shape = new ReadShape(
+                ViewModel.DATAFLOW_ID, Expressions.TRUE, List.of(wideValue), new RowEncoding.StoredRows());
+        Object outcome = views.call(0, (client, onResult) -> {
+            PreparedRead read = client.prepare(EncodedShape.of(shape));
+            assertThat(read.tryRead(requestPage(1), new ByteWriter())).isNull();
+            read.read(requestPage(1), SECONDS.toNanos(5)).addCallback(SimulatedViews.createCallback(onResult));
+        });
+
+        assertThat(((Page) outcome).decodeRows()).hasSize(3);
     }
 
     @Test
@@ -123,7 +144,7 @@ class ViewRoutingTest {
     private String findRefusal(int runningReadCount, ReadRequest request) {
         List<Object> outcomes = new ArrayList<>();
         String sqlState = views.call(GATEWAY_NODE_ID, (client, onResult) -> {
-            PreparedRead read = client.prepare(ViewModel.SHAPE);
+            PreparedRead read = client.prepare(EncodedShape.of(ViewModel.SHAPE));
             for (int offset = 1; offset <= runningReadCount; offset++) {
                 read.read(new ReadRequest(0, new byte[0], null, false, offset, 1, 0, false), SECONDS.toNanos(5))
                         .addCallback(SimulatedViews.createCallback(outcomes::add));
@@ -207,7 +228,7 @@ class ViewRoutingTest {
     private List<Object> startReads(int readCount, IntFunction<ReadRequest> requests) {
         return views.call(GATEWAY_NODE_ID, (client, onResult) -> {
             List<Object> outcomes = new ArrayList<>();
-            PreparedRead read = client.prepare(ViewModel.SHAPE);
+            PreparedRead read = client.prepare(EncodedShape.of(ViewModel.SHAPE));
             IntStream.range(0, readCount)
                     .forEach(i -> read.read(requests.apply(i), SECONDS.toNanos(5))
                             .addCallback(SimulatedViews.createCallback(outcomes::add)));
@@ -249,8 +270,8 @@ class ViewRoutingTest {
         ReadRequest scan = ReadRequest.ofPartition(0, 1);
         views.<Cancellable>call(
                 GATEWAY_NODE_ID,
-                (client, onResult) ->
-                        onResult.accept(client.prepare(ViewModel.SHAPE).pinCut(scan)));
+                (client, onResult) -> onResult.accept(
+                        client.prepare(EncodedShape.of(ViewModel.SHAPE)).pinCut(scan)));
         views.writeFor(Duration.ofSeconds(15));
         assertThat(views.read(0, scan).failure()).isNull();
     }

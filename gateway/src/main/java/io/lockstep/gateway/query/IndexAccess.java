@@ -3,11 +3,13 @@ package io.lockstep.gateway.query;
 import com.google.common.collect.Lists;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.view.EncodedShape;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.protocol.view.ViewClient;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
@@ -106,13 +108,21 @@ final class IndexAccess {
         return computesOutputs;
     }
 
-    /** Returns a read of the query's outputs if {@link #computesOutputs}, and otherwise of the relation's rows. */
+    /**
+     * Returns a read of the query's outputs if {@link #computesOutputs}, and otherwise of the relation's rows. It may run in a
+     * computation.
+     */
     PreparedRead prepareStoredRowRead(ViewClient views) {
-        if (storedRowRead == null) {
-            storedRowRead = views.prepare(createShape(
-                    computesOutputs ? query.outputs() : listScannedColumns(), new RowEncoding.StoredRows()));
+        PreparedRead cached = WorkMeter.<@Nullable PreparedRead>callOnLoop(() -> storedRowRead);
+        if (cached != null) {
+            return cached;
         }
-        return storedRowRead;
+        EncodedShape shape =
+                createShape(computesOutputs ? query.outputs() : listScannedColumns(), new RowEncoding.StoredRows());
+        return WorkMeter.callOnLoop(() -> {
+            storedRowRead = views.prepare(shape);
+            return storedRowRead;
+        });
     }
 
     /** Returns the relation's columns by ordinal, with nulls for those that the query does not read. */
@@ -127,8 +137,9 @@ final class IndexAccess {
         return List.of(columns);
     }
 
-    ReadShape createShape(List<Expression> outputs, RowEncoding encoding) {
-        return new ReadShape(dataflow.id(), isFilterPushed ? path.residual() : Expressions.TRUE, outputs, encoding);
+    EncodedShape createShape(List<Expression> outputs, RowEncoding encoding) {
+        return EncodedShape.of(
+                new ReadShape(dataflow.id(), isFilterPushed ? path.residual() : Expressions.TRUE, outputs, encoding));
     }
 
     /** Returns whether the replica evaluates expressions with parameters. */

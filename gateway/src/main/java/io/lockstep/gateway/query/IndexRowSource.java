@@ -10,7 +10,6 @@ import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.executor.PageRequestSlot;
@@ -60,8 +59,7 @@ final class IndexRowSource implements RowSource {
         this.session = context.session();
         this.access = access;
         this.cut = cut;
-        this.read = WorkMeter.callOnLoop(
-                () -> access.prepareStoredRowRead(session.lane().views()));
+        this.read = access.prepareStoredRowRead(session.lane().views());
         this.portableContext = access.captureContext(context);
         this.rowLimitPerRange = !access.isFilterPushed() || access.path().needsSort()
                 ? ReadRequest.NO_LIMIT

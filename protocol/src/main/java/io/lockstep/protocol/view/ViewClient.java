@@ -4,7 +4,7 @@ import io.lockstep.runtime.Cancellable;
 
 /** Reads view indexes from local or remote replicas. Each event loop has its own client. */
 public interface ViewClient {
-    PreparedRead prepare(ReadShape shape);
+    PreparedRead prepare(EncodedShape shape);
 
     /**
      * Keeps {@code cut} readable in every dataflow and partition until the pin is cancelled. The cut is recent (replicas

@@ -1,18 +1,22 @@
 package io.lockstep.view.read;
 
+import io.lockstep.protocol.view.EncodedShape;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.protocol.view.ViewMessage.Reason;
+import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.runtime.codec.Codec;
 import io.lockstep.runtime.memory.LruCache;
+import io.lockstep.runtime.work.Computation;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.storage.ByteKey;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +27,7 @@ final class ReadServer {
     private static final int MAX_DISK_WAITERS = 8192;
 
     private static final int MAX_CACHED_SHAPE_BYTES = 1 << 20;
+    private static final long HEAP_BYTES_PER_SHAPE_BYTE = 16;
     private static final int MAX_IDLE_OUTPUT_BYTES = 1 << 20;
     private static final int MAX_DISK_READS = 8;
     /** Reads of wide or costly rows, running or waiting. */
@@ -58,10 +63,52 @@ final class ReadServer {
     }
 
     void onRead(ViewMessage.Read read, Consumer<Message> responder) {
-        ShapeReader shape = shapes.computeIfAbsent(
-                new ByteKey(read.shape()),
-                key -> prepare(Codec.of(ReadShape.class).decode(key.bytes())));
-        execute(new PendingRead(shape, read, loop.nowNanos(), responder));
+        ByteKey key = new ByteKey(read.shape());
+        ShapeReader shape = read.shape().length <= EncodedShape.MAX_SMALL_BYTES
+                ? shapes.computeIfAbsent(key, this::decodeShape)
+                : shapes.get(key);
+        if (shape != null) {
+            execute(new PendingRead(shape, read, loop.nowNanos(), responder));
+        } else if (largeReadCount >= MAX_LARGE_READS) {
+            responder.accept(new ViewMessage.Declined(Reason.OVERLOADED));
+        } else {
+            compileOffLoop(key, read, responder);
+        }
+    }
+
+    private ShapeReader decodeShape(ByteKey key) {
+        return prepare(EncodedShape.decodeShape(key.bytes()));
+    }
+
+    private void compileOffLoop(ByteKey key, ViewMessage.Read read, Consumer<Message> responder) {
+        largeReadCount++;
+        Cancellable pin = read.request().isExactCut()
+                ? service.replicas.pinCut(read.request().cut())
+                : Cancellable.NONE;
+        LoopFuture<Optional<ShapeReader>> compilation = new LoopFuture<>();
+        var _ = Computation.startForRequest(
+                loop,
+                responder,
+                () -> {
+                    WorkMeter.chargeMemory(HEAP_BYTES_PER_SHAPE_BYTE * key.bytes().length);
+                    return Optional.of(decodeShape(key))
+                            .filter(shape -> shape.tryCompile(read.request().partition()));
+                },
+                compilation::complete,
+                compilation::completeExceptionally);
+        compilation.addCallback((shape, failure) -> {
+            largeReadCount--;
+            if (failure != null) {
+                responder.accept(
+                        new ViewMessage.Failed(SqlException.convertFailure(failure, "cannot compile a view read")));
+            } else if (shape.isEmpty()) {
+                responder.accept(new ViewMessage.Declined(Reason.UNAVAILABLE));
+            } else {
+                shapes.put(key, shape.get());
+                execute(new PendingRead(shape.get(), read, loop.nowNanos(), responder));
+            }
+            pin.cancel();
+        });
     }
 
     private void execute(PendingRead pending) {

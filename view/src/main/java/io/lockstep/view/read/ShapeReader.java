@@ -53,6 +53,15 @@ final class ShapeReader implements LocalViews.LocalRead {
         this.reader = reader;
     }
 
+    /** Compiles the shape now instead of at its first read. Returns false if this node lacks {@code partition}. */
+    boolean tryCompile(int partition) {
+        IndexTables tables = service.replicas.findTables(new PartitionKey(shape.dataflowId(), partition));
+        if (tables != null) {
+            program = new ReadProgram(tables.getLayout(), shape);
+        }
+        return tables != null;
+    }
+
     @Override
     public @Nullable Page tryRead(ReadRequest request, boolean acceptsLag, ByteWriter output) {
         return resolve(request, acceptsLag) instanceof ReadableCut readable ? tryRead(readable, request, output) : null;

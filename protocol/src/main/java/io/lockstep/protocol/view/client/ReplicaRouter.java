@@ -8,6 +8,7 @@ import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.async.TimeoutQueue;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,6 +41,7 @@ final class ReplicaRouter {
     final RpcEndpoint rpc;
     final ClusterView cluster;
     final EventLoop loop;
+    final TimeoutQueue timeouts;
     private final int localNodeId;
     private final Map<Integer, Long> nodePenaltyDeadlines = new HashMap<>();
     private final Map<Integer, Long> nodeUnavailableDeadlines = new HashMap<>();
@@ -51,6 +53,7 @@ final class ReplicaRouter {
         this.rpc = rpc;
         this.cluster = cluster;
         loop = rpc.endpoint().loop();
+        timeouts = new TimeoutQueue(loop);
         localNodeId = rpc.endpoint().address().nodeId();
     }
 

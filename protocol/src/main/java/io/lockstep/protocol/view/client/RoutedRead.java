@@ -15,18 +15,18 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.runtime.async.TimeoutQueue;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One asynchronous read. It asks the replicas in rounds, moving to the next one when a replica declines or is slow, and
  * takes the first answer.
  */
-final class RoutedRead implements Cancellable {
+final class RoutedRead extends TimeoutQueue.Entry implements Cancellable {
     /** Bounds the delay that a lost message causes. */
     private static final long MAX_REPLICA_WAIT_NANOS = MILLISECONDS.toNanos(500);
 
@@ -40,12 +40,13 @@ final class RoutedRead implements Cancellable {
     private final long timeoutNanos;
     private final LoopFuture<Page> result = new LoopFuture<>();
     private final long startNanos;
-    private final Map<Integer, Cancellable> callsByNodeId = new LinkedHashMap<>();
-    private final Map<Integer, Reason> roundReasons = new HashMap<>();
-    private Cancellable timer = Cancellable.NONE;
+    private final Int2ObjectMap<Cancellable> callsByNodeId = new Int2ObjectArrayMap<>();
+    private final Int2ObjectMap<Reason> roundReasons = new Int2ObjectArrayMap<>();
+
     /** The replica that has last reported work on a wide or costly row. While its call lasts, the read waits for it alone. */
     private @Nullable Integer workingNodeId;
 
+    private boolean isBetweenRounds;
     private boolean acceptsLag;
     private boolean hasBehindReplica;
     private boolean countsAsForwarded;
@@ -67,7 +68,7 @@ final class RoutedRead implements Cancellable {
             router.addForwardedReads(1);
         }
         if (dataflow == null || !read.trySend(dataflow)) {
-            read.timer = router.loop.schedule(0, read::advance);
+            router.timeouts.add(read, 0);
         }
         read.result.setOperation(read);
         return read.result;
@@ -79,7 +80,7 @@ final class RoutedRead implements Cancellable {
             countsAsForwarded = false;
             router.addForwardedReads(-1);
         }
-        timer.cancel();
+        router.timeouts.remove(this);
         callsByNodeId.values().forEach(Cancellable::cancel);
     }
 
@@ -91,14 +92,26 @@ final class RoutedRead implements Cancellable {
         return timeoutNanos - (router.loop.nowNanos() - startNanos);
     }
 
+    @Override
+    protected void onTimeout() {
+        if (isBetweenRounds) {
+            roundReasons.values().removeIf(reason -> reason != Reason.EXPIRED);
+        }
+        advance();
+    }
+
     private void advance() {
-        timer.cancel();
+        router.timeouts.remove(this);
+        isBetweenRounds = false;
         Dataflow dataflow = findDataflow();
         if (dataflow == null || roundReasons.containsValue(Reason.RETIRED)) {
             fail(ShardResult.STALE_PLAN);
-        } else if (callsByNodeId.containsKey(workingNodeId)) {
-            timer = Cancellable.NONE;
-        } else if (getRemainingNanos() <= (hasBehindReplica ? 0 : -GRACE_NANOS)
+            return;
+        }
+        if (workingNodeId != null && callsByNodeId.containsKey(workingNodeId.intValue())) {
+            return;
+        }
+        if (getRemainingNanos() <= (hasBehindReplica ? 0 : -GRACE_NANOS)
                 || (!roundReasons.isEmpty() && hasExceededLimit())) {
             fail(createError(hasBehindReplica ? Reason.BEHIND : Reason.UNAVAILABLE, dataflow));
         } else if (!trySend(dataflow)) {
@@ -120,7 +133,7 @@ final class RoutedRead implements Cancellable {
         int lane =
                 nodeId == own.nodeId() ? own.lane() : Math.floorMod(own.lane() + own.nodeId(), NodeRuntime.LANE_COUNT);
         callsByNodeId.put(
-                nodeId,
+                nodeId.intValue(),
                 router.rpc.call(
                         Service.VIEW_READ.addressOn(nodeId, lane),
                         read,
@@ -128,12 +141,12 @@ final class RoutedRead implements Cancellable {
                         response -> onResponse(nodeId, response),
                         () -> onDeclined(nodeId, Reason.UNAVAILABLE),
                         () -> workingNodeId = nodeId));
-        timer = router.loop.schedule(router.getHedgeDelayNanos(nodeId, callsByNodeId.size()), this::advance);
+        router.timeouts.add(this, router.getHedgeDelayNanos(nodeId, callsByNodeId.size()));
         return true;
     }
 
     private void finishRound(Dataflow dataflow) {
-        boolean isAwaitingLiveNode = callsByNodeId.keySet().stream().anyMatch(router.cluster.metadata()::isLive);
+        boolean isAwaitingLiveNode = callsByNodeId.keySet().intStream().anyMatch(router.cluster.metadata()::isLive);
         if (!acceptsLag && roundReasons.values().removeIf(reason -> reason == Reason.LAGGING)) {
             acceptsLag = true;
             router.acceptLag(query.dataflowId());
@@ -145,10 +158,8 @@ final class RoutedRead implements Cancellable {
                 && !roundReasons.containsValue(Reason.BEHIND)) {
             fail(createError(Reason.EXPIRED, dataflow));
         } else {
-            timer = router.loop.schedule(ROUND_DELAY_NANOS, () -> {
-                roundReasons.values().removeIf(reason -> reason != Reason.EXPIRED);
-                advance();
-            });
+            isBetweenRounds = true;
+            router.timeouts.add(this, ROUND_DELAY_NANOS);
         }
     }
 

@@ -1,30 +1,27 @@
 package io.lockstep.protocol.view.client;
 
-import com.google.common.base.Suppliers;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.view.EncodedShape;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
-import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.ViewClient;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.runtime.codec.Codec;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.sql.SqlException;
+import io.lockstep.storage.ByteKey;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads from the local replica when it can answer, and otherwise from the best reachable one. */
 public final class RoutingViewClient implements ViewClient {
-    private static final Codec<ReadShape> SHAPE_CODEC = Codec.of(ReadShape.class);
 
     private final int lane;
     private final LocalViews localViews;
@@ -42,7 +39,7 @@ public final class RoutingViewClient implements ViewClient {
     }
 
     @Override
-    public PreparedRead prepare(ReadShape shape) {
+    public PreparedRead prepare(EncodedShape shape) {
         return new RoutedShape(shape);
     }
 
@@ -59,12 +56,12 @@ public final class RoutingViewClient implements ViewClient {
     private final class RoutedShape implements PreparedRead {
         private final long dataflowId;
         private final LocalViews.LocalRead localRead;
-        private final Supplier<byte[]> encodedShape;
+        private final ByteKey encodedShape;
 
-        RoutedShape(ReadShape shape) {
-            dataflowId = shape.dataflowId();
-            localRead = localViews.prepare(lane, shape);
-            encodedShape = Suppliers.memoize(() -> SHAPE_CODEC.encode(shape));
+        RoutedShape(EncodedShape encoded) {
+            dataflowId = encoded.shape().dataflowId();
+            localRead = (encoded.isSmall() ? localViews : LocalViews.NONE).prepare(lane, encoded.shape());
+            encodedShape = encoded.bytes();
         }
 
         @Override
@@ -106,7 +103,7 @@ public final class RoutingViewClient implements ViewClient {
         }
 
         private ViewQuery createQuery(ReadRequest request) {
-            return new ViewQuery(dataflowId, encodedShape.get(), request);
+            return ViewQuery.of(dataflowId, encodedShape, request);
         }
     }
 }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.view.Page;
 import io.lockstep.runtime.async.LoopFuture;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,9 +128,6 @@ final class SharedReads {
     }
 
     private static int getSlot(ViewQuery query) {
-        return Math.floorMod(
-                31 * Arrays.hashCode(query.shape())
-                        + Arrays.hashCode(query.request().from()),
-                SLOT_COUNT);
+        return Math.floorMod(query.rowsHash(), SLOT_COUNT);
     }
 }

@@ -1,15 +1,23 @@
 package io.lockstep.protocol.view.client;
 
 import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.KeyCodec;
 import java.util.Arrays;
 import java.util.Objects;
 
-/** A request together with its encoded {@code ReadShape}. */
-record ViewQuery(long dataflowId, byte[] shape, ReadRequest request) {
+/** A request together with its encoded {@code ReadShape}, and a hash that is equal for all that have the same rows. */
+record ViewQuery(long dataflowId, byte[] shape, ReadRequest request, int rowsHash) {
+    static ViewQuery of(long dataflowId, ByteKey shape, ReadRequest request) {
+        return new ViewQuery(
+                dataflowId, shape.bytes(), request, shape.hashCode() + (int) KeyCodec.hash(request.from()));
+    }
+
     /** Returns whether both queries have the same result at the same cut. */
     boolean hasSameRows(ViewQuery other) {
         ReadRequest right = other.request;
-        return Arrays.equals(request.from(), right.from())
+        return rowsHash == other.rowsHash
+                && Arrays.equals(request.from(), right.from())
                 && Arrays.equals(request.to(), right.to())
                 && request.partition() == right.partition()
                 && request.isReverse() == right.isReverse()

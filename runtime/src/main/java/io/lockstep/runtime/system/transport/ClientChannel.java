@@ -90,7 +90,7 @@ public final class ClientChannel extends ChannelInboundHandlerAdapter implements
 
     @Override
     public boolean isWritable() {
-        return channel.isWritable();
+        return !mayHaveQueuedOutput || channel.isWritable();
     }
 
     @Override
