@@ -25,7 +25,7 @@ class InteractiveTransactionTest {
             2,
             "CREATE TABLE counters (id bigint PRIMARY KEY, total bigint)",
             "CREATE TABLE history (id bigint PRIMARY KEY)");
-    private final ShardTransaction transaction = cluster.client.begin(List.of(KEY), () -> true);
+    private final ShardTransaction transaction = cluster.client.begin(List.of(KEY), _ -> true);
 
     @BeforeEach
     void beginTransaction() {
@@ -111,7 +111,7 @@ class InteractiveTransactionTest {
 
     @Test
     void lockTimeoutOnAFurtherTableKeepsTheEarlierLock() {
-        ShardTransaction other = cluster.client.begin(List.of(KEY), () -> true);
+        ShardTransaction other = cluster.client.begin(List.of(KEY), _ -> true);
         List<ShardStatement> insertion = cluster.prepareAll("INSERT INTO history VALUES (1)");
         cluster.<ShardResult>await(callback -> other.execute(insertion, OPTIONS, callback));
 

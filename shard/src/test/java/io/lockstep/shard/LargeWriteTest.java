@@ -85,8 +85,8 @@ class LargeWriteTest {
                 .filter(k -> ShardCluster.getShardId(k) == 0)
                 .limit(2)
                 .toArray();
-        ShardTransaction first = cluster.client.begin(List.of(KeyCodec.encodeValue(keys[0])), () -> true);
-        ShardTransaction second = cluster.client.begin(List.of(KeyCodec.encodeValue(keys[1])), () -> true);
+        ShardTransaction first = cluster.client.begin(List.of(KeyCodec.encodeValue(keys[0])), _ -> true);
+        ShardTransaction second = cluster.client.begin(List.of(KeyCodec.encodeValue(keys[1])), _ -> true);
 
         assertThat(insertRows(first, keys[0], 6).error()).isNull();
         assertThat(insertRows(second, keys[1], 1).error().sqlState()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);

@@ -172,7 +172,7 @@ final class ShardCluster {
             List<ShardStatement> statements,
             StatementOptions options,
             Consumer<ShardResult> callback) {
-        ShardTransaction transaction = client.begin(List.of(shardKey), () -> true);
+        ShardTransaction transaction = client.begin(List.of(shardKey), _ -> true);
         transaction.commit(statements, options, result -> {
             transaction.rollback();
             callback.accept(result);
@@ -180,7 +180,7 @@ final class ShardCluster {
     }
 
     void submitBatch(ShardPlan plan, ParameterBatch batch, Consumer<ShardResult> callback) {
-        client.begin(batch.listShardKeys(), () -> true)
+        client.begin(batch.listShardKeys(), _ -> true)
                 .commit(List.of(new ShardStatement(plan, new byte[0], batch.toPackedRows(), false)), OPTIONS, callback);
     }
 

@@ -75,9 +75,9 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
         });
     }
 
-    private boolean onLockWait() {
+    private boolean onLockWait(long elapsedNanos) {
         if (waitReporter == null) {
-            waitReporter = new LockWaitReporter(session, ShardTransaction.LOCK_POLL_INTERVAL_NANOS, this);
+            waitReporter = new LockWaitReporter(session, elapsedNanos, this);
         }
         return session.cancellation().reason() == null;
     }

@@ -61,7 +61,7 @@ final class LockWaitReporter implements Cancellable {
         this.waitId = new UUID(loop.random().nextLong(), loop.random().nextLong());
         this.startMicros = wait.getStartTimestamp(
                 DateTimes.fromUnixMicros(loop.wallClockMicros()) - NANOSECONDS.toMicros(elapsedNanos));
-        this.timer = loop.schedule(FIRST_REPORT_DELAY_NANOS - elapsedNanos, this::sendReport);
+        this.timer = loop.schedule(Math.max(0, FIRST_REPORT_DELAY_NANOS - elapsedNanos), this::sendReport);
     }
 
     /** Reports a wait for {@code lock} until {@code acquisition} completes, and returns the same outcome. */

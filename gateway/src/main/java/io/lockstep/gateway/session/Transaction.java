@@ -10,7 +10,6 @@ import io.lockstep.gateway.transaction.TransactionContext;
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardResult;
-import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.async.LoopFuture;
@@ -161,8 +160,8 @@ public final class Transaction implements TransactionContext {
     }
 
     @Override
-    public Cancellable reportLockWait(RowParticipant rows) {
-        return new LockWaitReporter(session, ShardTransaction.LOCK_POLL_INTERVAL_NANOS, new LockWaitReporter.Wait() {
+    public Cancellable reportLockWait(RowParticipant rows, long elapsedNanos) {
+        return new LockWaitReporter(session, elapsedNanos, new LockWaitReporter.Wait() {
             @Override
             public Stream<LockId> streamAwaitedLocks() {
                 return rows.streamAwaitedLocks();

@@ -15,8 +15,8 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestRound implements ShardTransaction.LockWaitListener {
     private final TransactionContext context;
-    private final Supplier<Cancellable> lockWaitReporter;
+    private final LongFunction<Cancellable> lockWaitReporter;
     private final Runnable cancellationListener = this::interruptRequests;
     private List<KeyTransaction> targets = List.of();
     private LoopFuture<Void> outcome = LoopFuture.DONE;
@@ -43,7 +43,7 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
     /** The error of a write, which stands until a rollback to a savepoint. */
     private @Nullable SqlError failure;
 
-    RequestRound(TransactionContext context, Supplier<Cancellable> lockWaitReporter) {
+    RequestRound(TransactionContext context, LongFunction<Cancellable> lockWaitReporter) {
         this.context = context;
         this.lockWaitReporter = lockWaitReporter;
     }
@@ -83,9 +83,9 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
     }
 
     @Override
-    public boolean onLockWait() {
+    public boolean onLockWait(long elapsedNanos) {
         if (lockWaitReport == null) {
-            lockWaitReport = lockWaitReporter.get();
+            lockWaitReport = lockWaitReporter.apply(elapsedNanos);
         }
         return context.cancellation().reason() == null;
     }

@@ -74,7 +74,7 @@ public final class RowParticipant implements Participant {
         this.context = context;
         this.shards = shards;
         this.pacer = pacer;
-        this.round = new RequestRound(context, () -> context.reportLockWait(this));
+        this.round = new RequestRound(context, elapsedNanos -> context.reportLockWait(this, elapsedNanos));
     }
 
     @Override

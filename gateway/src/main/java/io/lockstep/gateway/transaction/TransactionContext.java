@@ -30,8 +30,8 @@ public interface TransactionContext {
     /** Plans {@code write} under a catalog after {@code staleVersion} in which no other transaction locks its table. */
     LoopFuture<ShardPlan> replanWhenWritable(long staleVersion, ShardCall.Replanner write);
 
-    /** Reports the current lock wait of {@code rows} to deadlock detection, until the result is cancelled. */
-    Cancellable reportLockWait(RowParticipant rows);
+    /** Reports the lock wait of {@code rows}, which began {@code elapsedNanos} ago, to deadlock detection, until the result is cancelled. */
+    Cancellable reportLockWait(RowParticipant rows, long elapsedNanos);
 
     /** Counts the results of some shard key values while those of others are awaited. Throws 53200 if they do not fit. */
     void reserveResultMemory(long byteCount);

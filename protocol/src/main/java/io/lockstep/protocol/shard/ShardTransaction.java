@@ -23,8 +23,8 @@ public final class ShardTransaction extends PendingRequest.Execute {
 
     /** Learns of each {@link #LOCK_POLL_INTERVAL_NANOS} for which a request has waited for a lock. */
     public interface LockWaitListener {
-        /** Returns whether to go on waiting. Otherwise the request fails with 57014. */
-        boolean onLockWait();
+        /** Returns whether to go on waiting, {@code elapsedNanos} after the request or the previous call. Otherwise the request fails with 57014. */
+        boolean onLockWait(long elapsedNanos);
     }
 
     private final ShardClient client;
@@ -142,7 +142,9 @@ public final class ShardTransaction extends PendingRequest.Execute {
 
     @Override
     void onResult(ShardResult result) {
-        if (result.blockers() != null && !finished && waitListener.onLockWait()) {
+        if (result.blockers() != null
+                && !finished
+                && waitListener.onLockWait(client.loop().nowNanos() - createdNanos)) {
             blockers = result.blockers();
             blockersReceivedNanos = client.loop().nowNanos();
             setOptions(getOptions().subtractLockWait(NANOSECONDS.toMillis(LOCK_POLL_INTERVAL_NANOS)));
