@@ -93,7 +93,7 @@ public final class LookupBatch {
     /** Takes the keys of {@code count} rows from the buffer. {@code fieldOffsets[i][row]} locates field i of {@code fieldCount}. */
     public void setKeys(int[][] fieldOffsets, int fieldCount, int count) {
         rowCount = count;
-        if (fieldCount > 1 || !trySetIntegerKeys(fieldOffsets[0])) {
+        if (fieldCount != 1 || !trySetIntegerKeys(fieldOffsets[0])) {
             keys.resetAndTrim();
             keyCount = 0;
             hasNullKey = false;

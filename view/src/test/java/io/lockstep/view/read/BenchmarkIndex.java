@@ -96,7 +96,7 @@ final class BenchmarkIndex {
         return frame;
     }
 
-    private static Plan.Project createPlan(List<SqlType> types) {
+    static Plan.Project createPlan(List<SqlType> types) {
         return new Plan.Project(
                 new Plan.Values(List.of(), types),
                 IntStream.range(0, types.size())
