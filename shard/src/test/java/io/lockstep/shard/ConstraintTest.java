@@ -128,7 +128,8 @@ class ConstraintTest {
                 .plan();
         for (long lastId = 201; lastId < 2000; lastId += 200) {
             ParameterBatch batch = new ParameterBatch();
-            LongStream.rangeClosed(1, lastId).forEach(id -> batch.add(KeyCodec.encodeValue(1L), new Object[] {id}));
+            LongStream.rangeClosed(1, lastId)
+                    .forEach(id -> ShardCluster.addRow(batch, KeyCodec.encodeValue(1L), new Object[] {id}));
             ShardResult result = cluster.await(callback -> cluster.submitBatch(insert, batch, callback));
             assertThat(result.statements().getFirst().rowCount()).isEqualTo(200);
             cluster.simulation.runFor(Duration.ofSeconds(3));
@@ -146,7 +147,8 @@ class ConstraintTest {
     @Test
     void mergesStoredAndRecentRowsInLargeStatements() {
         ParameterBatch batch = new ParameterBatch();
-        LongStream.rangeClosed(2, 1000).forEach(id -> batch.add(KeyCodec.encodeValue(1L), new Object[] {id}));
+        LongStream.rangeClosed(2, 1000)
+                .forEach(id -> ShardCluster.addRow(batch, KeyCodec.encodeValue(1L), new Object[] {id}));
         ShardPlan insert = cluster.prepare("INSERT INTO orders VALUES (1, $1)").plan();
         cluster.<ShardResult>await(callback -> cluster.submitBatch(insert, batch, callback));
         cluster.simulation.runFor(Duration.ofSeconds(2));

@@ -70,7 +70,7 @@ class ScanPinTest {
     private void insertRows(long firstId, int rowCount) {
         ParameterBatch batch = new ParameterBatch();
         LongStream.range(firstId, firstId + rowCount)
-                .forEach(id -> batch.add(KeyCodec.encodeValue(1L), new Object[] {id}));
+                .forEach(id -> ShardCluster.addRow(batch, KeyCodec.encodeValue(1L), new Object[] {id}));
         ShardPlan insert = cluster.prepare("INSERT INTO items VALUES (1, $1)").plan();
         ShardResult result = cluster.await(callback -> cluster.submitBatch(insert, batch, callback));
         assertThat(result.committed()).isTrue();

@@ -41,6 +41,7 @@ import io.lockstep.sql.plan.KeyRange;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.PackedRows;
+import io.lockstep.storage.RowCodec;
 import io.lockstep.storage.StateStoreFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -177,6 +178,11 @@ final class ShardCluster {
             transaction.rollback();
             callback.accept(result);
         });
+    }
+
+    static void addRow(ParameterBatch batch, byte[] shardKey, Object[] values) {
+        byte[] row = RowCodec.encode(values);
+        batch.add(shardKey, row, 0, row.length);
     }
 
     void submitBatch(ShardPlan plan, ParameterBatch batch, Consumer<ShardResult> callback) {

@@ -39,7 +39,10 @@ public final class Futures {
         return repeatWhile(iterator::hasNext, () -> step.apply(iterator.next()));
     }
 
-    /** Ends a chain: passes the failure of {@code future}, or null, to {@code callback}. An exception from it is logged, because a bug in one session must not stop the node. */
+    /**
+     * Ends a chain: passes the failure of {@code future}, or null, to {@code callback}. An exception from it is logged,
+     * because a bug in one session must not stop the node.
+     */
     public static void addCallback(LoopFuture<?> future, Consumer<@Nullable Throwable> callback) {
         future.addCallback((_, failure) -> {
             try {

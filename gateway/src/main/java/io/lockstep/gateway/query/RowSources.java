@@ -3,7 +3,6 @@ package io.lockstep.gateway.query;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.pgwire.SessionMemory;
-import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
@@ -25,6 +24,7 @@ import java.util.function.UnaryOperator;
 /** Adapters between {@link RowSource} and futures. */
 public final class RowSources {
     private static final long MAX_COLLECTED_BYTES = 64 << 20;
+    private static final int FIXED_VALUE_BYTES = 16;
 
     private static final String MATERIALIZED_RESULT = "a materialized result";
 
@@ -36,7 +36,7 @@ public final class RowSources {
         AtomicLong byteCount = new AtomicLong();
         return forEachPage(session, source, page -> {
                     long pageBytes = page.stream()
-                            .mapToLong(ShardStatement::estimateBytes)
+                            .mapToLong(RowSources::estimateRowBytes)
                             .sum();
                     if (byteCount.get() + pageBytes > MAX_COLLECTED_BYTES) {
                         throw new SqlException(
@@ -54,7 +54,7 @@ public final class RowSources {
 
     /** Returns a source of the result of {@link #collectRows}, which counts as the session's memory until it is closed. */
     public static RowSource holdRows(Session session, List<Object[]> rows) {
-        long byteCount = rows.stream().mapToLong(ShardStatement::estimateBytes).sum();
+        long byteCount = rows.stream().mapToLong(RowSources::estimateRowBytes).sum();
         return holdMemory(session, byteCount, MATERIALIZED_RESULT, () -> RowSource.of(rows));
     }
 
@@ -94,6 +94,20 @@ public final class RowSources {
                     }
                 }),
                 () -> {});
+    }
+
+    private static long estimateRowBytes(Object[] values) {
+        long byteCount = 0;
+        for (Object value : values) {
+            if (value instanceof String text) {
+                byteCount += text.length();
+            } else if (value instanceof byte[] bytes) {
+                byteCount += bytes.length;
+            } else if (!(value instanceof Long) && value instanceof List<?> elements) {
+                byteCount += estimateRowBytes(elements.toArray());
+            }
+        }
+        return byteCount + (long) FIXED_VALUE_BYTES * values.length;
     }
 
     static RowSource mapPages(RowSource source, UnaryOperator<RowPage> mapper) {

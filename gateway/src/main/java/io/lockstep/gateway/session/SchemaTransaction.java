@@ -47,7 +47,9 @@ public final class SchemaTransaction implements SchemaParticipant {
         return changes;
     }
 
-    /** Runs DDL that was bound against {@code catalog}. Outside a block it commits together with the writes before it. */
+    /**
+     * Runs DDL that was bound against {@code catalog}. Outside a block it commits together with the writes before it.
+     */
     public LoopFuture<Void> applyChange(
             Catalog catalog, CatalogChange change, List<SchemaPublisher.Validation> validations) {
         SchemaChanges pending = getChanges();
@@ -113,7 +115,10 @@ public final class SchemaTransaction implements SchemaParticipant {
         return provisionalChanges.revert().thenCompose(_ -> changes == null ? LoopFuture.DONE : changes.rollBack());
     }
 
-    /** Lets the open shard transactions continue after this transaction has published the change from {@code before} to {@code after}. */
+    /**
+     * Lets the open shard transactions continue after this transaction has published the change from {@code before} to
+     * {@code after}.
+     */
     LoopFuture<Void> adoptSchema(Catalog before, Catalog after) {
         RowParticipant rows = session.coordinator().rows();
         if (!rows.isActive()) {

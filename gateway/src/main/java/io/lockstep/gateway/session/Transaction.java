@@ -81,7 +81,9 @@ public final class Transaction implements TransactionContext {
         isolation.setModes(modes);
     }
 
-    /** Calls {@link RowParticipant#enqueue}, if the isolation level and the atomicity allow a lock on {@code shardKey}. */
+    /**
+     * Calls {@link RowParticipant#enqueue}, if the isolation level and the atomicity allow a lock on {@code shardKey}.
+     */
     public void enqueue(ByteKey shardKey, @Nullable ShardCall call) {
         RowParticipant rows = session.coordinator().rows();
         if (rows.isAdditionalKey(shardKey)) {

@@ -60,7 +60,10 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
         failure = null;
     }
 
-    /** Runs the queued statements of {@code keys} in that order, at most {@code maxConcurrency} requests at a time. The list must not change meanwhile. */
+    /**
+     * Runs the queued statements of {@code keys} in that order, at most {@code maxConcurrency} requests at a time. The
+     * list must not change meanwhile.
+     */
     LoopFuture<Void> start(List<KeyTransaction> keys, boolean commitsKeys, int maxConcurrency) {
         checkState(!isRunning(), "%s requests of the previous round are pending", pendingCount);
         SqlError obstacle = failure != null ? failure : context.cancellation().reason();
@@ -186,7 +189,10 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
         }
     }
 
-    /** A commit in flight may still succeed, so this only ends lock waits and costly expressions, and the results decide. */
+    /**
+     * A commit in flight may still succeed, so this only ends lock waits and costly expressions, and the results
+     * decide.
+     */
     private void interruptRequests() {
         // Another listener of the same cancellation may have ended the statement, and this is the next one's round.
         if (context.cancellation().reason() == null) {

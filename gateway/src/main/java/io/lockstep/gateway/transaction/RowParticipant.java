@@ -233,7 +233,9 @@ public final class RowParticipant implements Participant {
                 .thenCompose(_ -> prepare());
     }
 
-    /** Returns whether a write has failed or not run, so that the client gets an error for it and not for its COMMIT. */
+    /**
+     * Returns whether a write has failed or not run, so that the client gets an error for it and not for its COMMIT.
+     */
     boolean hasUnfinishedWrite() {
         return keys.stream().flatMap(key -> key.queuedCalls.stream()).anyMatch(ShardCall::isWrite);
     }

@@ -21,7 +21,10 @@ public interface TransactionContext {
     /** Adds the position that {@code result} wrote or observed to the causal dependencies. */
     void recordResult(ShardResult result);
 
-    /** Waits until a write to {@code shardId}, or to any shard for {@link #NO_SHARD}, cannot precede what the session has seen. */
+    /**
+     * Waits until a write to {@code shardId}, or to any shard for {@link #NO_SHARD}, cannot precede what the session
+     * has seen.
+     */
     LoopFuture<Void> awaitCausalDependencies(int shardId);
 
     /** Waits until a cut covers the committed writes. Never fails. */
@@ -30,10 +33,15 @@ public interface TransactionContext {
     /** Plans {@code write} under a catalog after {@code staleVersion} in which no other transaction locks its table. */
     LoopFuture<ShardPlan> replanWhenWritable(long staleVersion, ShardCall.Replanner write);
 
-    /** Reports the lock wait of {@code rows}, which began {@code elapsedNanos} ago, to deadlock detection, until the result is cancelled. */
+    /**
+     * Reports the lock wait of {@code rows}, which began {@code elapsedNanos} ago, to deadlock detection, until the
+     * result is cancelled.
+     */
     Cancellable reportLockWait(RowParticipant rows, long elapsedNanos);
 
-    /** Counts the results of some shard key values while those of others are awaited. Throws 53200 if they do not fit. */
+    /**
+     * Counts the results of some shard key values while those of others are awaited. Throws 53200 if they do not fit.
+     */
     void reserveResultMemory(long byteCount);
 
     void releaseResultMemory(long byteCount);

@@ -17,7 +17,9 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.type.DateTimes;
 
-/** Runs one session's transactions, one at a time: keeps their state, and decides how and when their participants end. */
+/**
+ * Runs one session's transactions, one at a time: keeps their state, and decides how and when their participants end.
+ */
 public final class TransactionCoordinator {
     private final TransactionContext context;
     private final EventLoop loop;
@@ -91,7 +93,10 @@ public final class TransactionCoordinator {
         });
     }
 
-    /** Commits the writes so far and continues, before an operation that cannot be part of them. Under {@code per_key}, the other keys stay locked. */
+    /**
+     * Commits the writes so far and continues, before an operation that cannot be part of them. Under {@code per_key},
+     * the other keys stay locked.
+     */
     public LoopFuture<Void> commitWritesEarly() {
         schema.checkEarlyCommitAllowed();
         savepoints.clear();
@@ -198,7 +203,9 @@ public final class TransactionCoordinator {
         });
     }
 
-    /** Runs the statements and publishes the schema changes, all of which a rollback can undo, and then commits both. */
+    /**
+     * Runs the statements and publishes the schema changes, all of which a rollback can undo, and then commits both.
+     */
     private LoopFuture<Void> commitRowsAndSchema() {
         return rows.flush().thenCompose(_ -> schema.prepare()).thenCompose(_ -> {
             if (!schema.needsConfirmation()) {

@@ -17,7 +17,10 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The last parameters of a write plan, which only a gateway can compute: sequence values, session functions and subqueries. */
+/**
+ * The last parameters of a write plan, which only a gateway can compute: sequence values, session functions and
+ * subqueries.
+ */
 final class ComputedParameters {
     private static final Object[] NO_VALUES = {};
 

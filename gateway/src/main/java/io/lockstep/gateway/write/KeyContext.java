@@ -8,7 +8,10 @@ import io.lockstep.storage.ByteKey;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 
-/** Computes keys from the packed parameters of a write. It copies what it needs from the session, so it may be used off the loop. */
+/**
+ * Computes keys from the packed parameters of a write. It copies what it needs from the session, so it may be used off
+ * the loop.
+ */
 final class KeyContext extends PackedContext {
     private static final int MAX_IDLE_KEY_BYTES = 1 << 10;
 

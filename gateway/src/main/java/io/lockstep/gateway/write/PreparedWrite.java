@@ -58,7 +58,10 @@ public final class PreparedWrite implements ShardCall.Replanner {
     /** Takes the parameter count. Null unless the statement can move rows from one shard key value to others. */
     private final @Nullable IntFunction<ShardKeyUpdate> shardKeyUpdateFactory;
 
-    /** Prepares {@code command}, whose statement has {@code parameterCount} parameters. {@code rebinder} binds its statement against a newer catalog. */
+    /**
+     * Prepares {@code command}, whose statement has {@code parameterCount} parameters. {@code rebinder} binds its
+     * statement against a newer catalog.
+     */
     public PreparedWrite(
             Catalog catalog, Command.Write command, int parameterCount, Function<Catalog, Command.Write> rebinder) {
         this.command = command;

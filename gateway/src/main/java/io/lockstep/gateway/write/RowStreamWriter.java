@@ -6,7 +6,6 @@ import io.lockstep.gateway.query.RowSources;
 import io.lockstep.gateway.session.LoopShare;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
-import io.lockstep.gateway.session.Transaction;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.gateway.transaction.WriteOutcome;
 import io.lockstep.pgwire.SessionMemory;
@@ -191,8 +190,7 @@ final class RowStreamWriter {
 
     /** Runs a bulk write whose key changes only the shards can find, so that their refusal precedes all its commits. */
     private LoopFuture<WriteOutcome> commitBufferInOneTransaction() {
-        Transaction transaction = session.transaction();
-        transaction.isolation().checkSecondKey();
+        session.transaction().isolation().checkSecondKey();
         session.recordProgress();
         return session.coordinator()
                 .commitWritesEarly()

@@ -4,10 +4,8 @@ import com.google.common.collect.ImmutableSortedSet;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.PackedRows;
-import io.lockstep.storage.RowCodec;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Collects the parameter rows of one shard for one transaction. */
 public final class ParameterBatch {
@@ -22,11 +20,6 @@ public final class ParameterBatch {
     private int lastKeyOffset;
 
     private int rowCount;
-
-    public void add(byte[] shardKey, @Nullable Object[] values) {
-        byte[] row = RowCodec.encode(values);
-        add(shardKey, row, 0, row.length);
-    }
 
     /** Adds the packed row in a range of {@code row}. */
     public void add(byte[] shardKey, byte[] row, int offset, int length) {

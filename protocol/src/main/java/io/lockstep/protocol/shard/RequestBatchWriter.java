@@ -11,14 +11,15 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the requests of one client to one lane of one node. Numbers are varints unless they have a size.
+ * Writes the requests of one client to one lane of one node. Numbers are varints unless they have a size. A shared
+ * lock is the id of another transaction of the same client.
  *
  * <pre>
  * request  shard id, term, sequence, sequence - lowest pending sequence, known index, voter term, kind (1), [execute]
  * kind     {@link Operation.Mode#code}, or {@link #OTHER_OPERATION} for the batch's next operation
  * execute  transaction id, kept statement count + 1, count, shard key*, count, call*, count, plan*, options
  * call     flags (1), [plan id (16)], parameters, [rows]
- * options  timestamp (8), has time zone (1), [time zone], wait timeout, lock timeout, count, transaction id of a shared lock*
+ * options  timestamp (8), has time zone (1), [time zone], wait timeout, lock timeout, count, shared lock*
  * </pre>
  */
 final class RequestBatchWriter extends BatchWriter<Operation> {

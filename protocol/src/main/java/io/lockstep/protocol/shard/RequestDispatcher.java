@@ -115,7 +115,10 @@ final class RequestDispatcher {
         private final int shardId;
         private @Nullable RequestBatchWriter leader;
 
-        /** Whether the last leader has reported that it dropped the pending requests. It may lead again in the same term. */
+        /**
+         * Whether the last leader has reported that it dropped the pending requests. It may lead again in the same
+         * term.
+         */
         private boolean areRequestsDropped;
 
         private long term;

@@ -39,7 +39,10 @@ public final class ShardClient {
         return KeyCodec.partitionOf(shardKey, cluster.metadata().shardCount());
     }
 
-    /** Runs queries on the rows under {@code shardKey}, linearizably and without a lock. Cancelling stops costly expressions. */
+    /**
+     * Runs queries on the rows under {@code shardKey}, linearizably and without a lock. Cancelling stops costly
+     * expressions.
+     */
     public LoopFuture<ShardResult> read(
             byte[] shardKey, List<? extends ShardStatement> statements, StatementOptions options) {
         LoopFuture<ShardResult> result = new LoopFuture<>();

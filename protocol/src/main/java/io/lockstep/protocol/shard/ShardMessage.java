@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages between a shard replica and its clients. */
 public sealed interface ShardMessage extends Message {
-    /** Asks a replica who leads. Requests are sent only to a node that has answered this as the leader. A replica that becomes the leader later answers again. */
+    /**
+     * Asks a replica who leads. Requests are sent only to a node that has answered this as the leader. A replica that
+     * becomes the leader later answers again.
+     */
     record LeaderQuery(int shardId) implements ShardMessage {}
 
     /** Answers a {@link LeaderQuery}, or a {@link Request} for a term that the sender does not lead. */

@@ -1,12 +1,10 @@
 package io.lockstep.protocol.shard;
 
 import io.lockstep.storage.RowCodec;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a plan. A subclass may add its own state, and may change this one's between requests. */
 public class ShardStatement {
-    private static final int FIXED_VALUE_BYTES = 16;
 
     protected ShardPlan plan;
     protected byte @Nullable [] rows;
@@ -51,20 +49,5 @@ public class ShardStatement {
 
     final boolean isPartial() {
         return isPartial;
-    }
-
-    /** Estimates the size of {@code values} in a message or a buffer, for admission and batching. */
-    public static long estimateBytes(@Nullable Object[] values) {
-        long byteCount = 0;
-        for (Object value : values) {
-            if (value instanceof String text) {
-                byteCount += text.length();
-            } else if (value instanceof byte[] bytes) {
-                byteCount += bytes.length;
-            } else if (!(value instanceof Long) && value instanceof List<?> elements) {
-                byteCount += estimateBytes(elements.toArray());
-            }
-        }
-        return byteCount + (long) FIXED_VALUE_BYTES * values.length;
     }
 }

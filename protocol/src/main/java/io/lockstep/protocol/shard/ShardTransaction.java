@@ -13,9 +13,9 @@ import java.util.function.Consumer;
 /**
  * A transaction on one shard. Send one request at a time, and do not change its list of statements meanwhile.
  *
- * <p>After an error the failed statement is undone and the
- * transaction keeps its locks, so end it with {@link #rollback} or go on from a savepoint. If the leader has lost it
- * (failover, expired lease), every further request fails with 40001.
+ * <p>After an error the failed statement is undone and the transaction keeps its locks, so end it with
+ * {@link #rollback} or go on from a savepoint. If the leader has lost it (failover, expired lease), every further
+ * request fails with 40001.
  */
 public final class ShardTransaction extends PendingRequest.Execute {
     /** How long a leader holds a request that waits for a lock. A pending request makes it retain all later responses. */
@@ -23,7 +23,10 @@ public final class ShardTransaction extends PendingRequest.Execute {
 
     /** Learns of each {@link #LOCK_POLL_INTERVAL_NANOS} for which a request has waited for a lock. */
     public interface LockWaitListener {
-        /** Returns whether to go on waiting, {@code elapsedNanos} after the request or the previous call. Otherwise the request fails with 57014. */
+        /**
+         * Returns whether to go on waiting, {@code elapsedNanos} after the request or the previous call. Otherwise the
+         * request fails with 57014.
+         */
         boolean onLockWait(long elapsedNanos);
     }
 
@@ -45,7 +48,10 @@ public final class ShardTransaction extends PendingRequest.Execute {
         restart(shardKeys);
     }
 
-    /** Reuses this object for a new transaction, as {@link ShardClient#begin} would return it. The previous one must have ended. */
+    /**
+     * Reuses this object for a new transaction, as {@link ShardClient#begin} would return it. The previous one must
+     * have ended.
+     */
     public void restart(List<byte[]> shardKeys) {
         checkState(list == null && !leased, "transaction %s is still open", transactionId);
         transactionId = client.allocateTransactionId();
