@@ -21,7 +21,7 @@ public final class AuditHost {
     private AuditHost() {}
 
     public static void start(NodeRuntime runtime, ClusterView cluster, long memoryBytes) {
-        AuditMemory memory = new AuditMemory(memoryBytes, runtime.metrics());
+        AuditMemory memory = new AuditMemory(memoryBytes, runtime);
         // Prometheus detects the first difference only if it has scraped the counter at zero.
         for (String outcome : List.of("equal", "different", "failed")) {
             runtime.metrics().counter(RelationAudit.OUTCOME_METRIC, "outcome", outcome);

@@ -1,5 +1,6 @@
 package io.lockstep.audit;
 
+import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.micrometer.core.instrument.MeterRegistry;
 
@@ -20,10 +21,15 @@ final class AuditMemory {
     /** The sorts and hash tables of reference queries, which spill beyond it. */
     final MemoryPool operators;
 
-    AuditMemory(long totalBytes, MeterRegistry metrics) {
+    AuditMemory(long totalBytes, NodeRuntime runtime) {
+        MeterRegistry metrics = runtime.metrics();
         coordinators = new MemoryPool("audit_coordinators", totalBytes * 14 / 100).registerMetrics(metrics);
         replicas = new MemoryPool("audit_replicas", totalBytes * 6 / 100).registerMetrics(metrics);
-        workers = new MemoryPool("audit_workers", totalBytes * 35 / 100).registerMetrics(metrics);
+        // An audit of wide rows takes the whole pool, and holds several rows.
+        workers = runtime.largeArrays()
+                .getPool()
+                .createOversizeSibling("audit_workers", totalBytes * 35 / 100, /* copyCount= */ 3)
+                .registerMetrics(metrics);
         operators = new MemoryPool("audit_operators", totalBytes * 45 / 100).registerMetrics(metrics);
     }
 

@@ -9,6 +9,9 @@ import java.util.Locale;
 
 /** Creates the memory pools of one node as its {@link MemoryPlan} sizes them, and exports their metrics. */
 final class NodeMemory {
+    /** The input, the computed row, the state and its write, the frame and its write. */
+    private static final int PROJECTOR_ROW_COPY_COUNT = 6;
+
     private final MemoryPlan.Shares shares;
     private final MeterRegistry metrics;
     private final MemoryReserve reserve;
@@ -29,6 +32,8 @@ final class NodeMemory {
         MemoryPool created = switch (pool) {
             case COMPUTATIONS, LARGE_ARRAYS -> reserve.createPool(name, capacityBytes, Lifetime.TRANSIENT);
             case WRITE_SETS -> reserve.createPool(name, capacityBytes, Lifetime.REQUEST);
+            case PROJECTOR_ENTRIES, PROJECTOR_WIDE_SCAN_PAGES ->
+                reserve.createOversizePool(name, capacityBytes, PROJECTOR_ROW_COPY_COUNT);
             default ->
                 pool.role() == null
                         ? reserve.createPool(name, capacityBytes, Lifetime.SESSION)

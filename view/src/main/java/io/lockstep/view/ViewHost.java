@@ -32,7 +32,7 @@ public final class ViewHost implements LocalViews {
             TuningConfig tuning) {
         EventLoop loop = runtime.loop(Service.VIEW.lane());
         var memory = new MemoryBudget(cacheBytes, heapBytes);
-        var heap = new ViewHeap(heapBytes, runtime.metrics());
+        var heap = new ViewHeap(heapBytes, runtime);
         var published = new PublishedReplicas(
                 heap.offeredBlocks,
                 (tables, cause) -> loop.execute(() -> requireNonNull(writer).onCorruption(tables, cause)));

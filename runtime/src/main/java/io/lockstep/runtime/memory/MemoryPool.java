@@ -24,7 +24,7 @@ public final class MemoryPool {
     private final String name;
     private final long capacityBytes;
     private final AtomicLong reservedBytes = new AtomicLong();
-    private final @Nullable MemoryReserve reserve;
+    private final MemoryReserve.@Nullable Member membership;
 
     /** In arrival order, and guarded by itself. */
     private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
@@ -36,25 +36,28 @@ public final class MemoryPool {
         this(name, capacityBytes, null);
     }
 
-    MemoryPool(String name, long capacityBytes, @Nullable MemoryReserve reserve) {
+    MemoryPool(String name, long capacityBytes, MemoryReserve.@Nullable Member membership) {
         checkArgument(capacityBytes >= 0, "capacityBytes of pool %s is %s", name, capacityBytes);
         this.name = name;
         this.capacityBytes = capacityBytes;
-        this.reserve = reserve;
+        this.membership = membership;
     }
 
     /** Returns whether the pool's {@link MemoryReserve} allows {@code byteCount} more. Check it before {@link #forceReserve}. */
     public boolean fitsReserve(long byteCount) {
-        return reserve == null || reserve.admitsGrowth(this, byteCount);
+        return membership == null || membership.admitsGrowth(byteCount);
     }
 
     /** Returns whether {@code byteCount} exceeds the limit of the reserve while a transient pool is about to release much. */
     public boolean wouldOvercommitParent(long byteCount) {
-        return reserve != null && reserve.mustAwaitTransientPool(this, byteCount);
+        return membership != null && membership.mustAwaitTransientPool(byteCount);
     }
 
-    boolean isLargeAfterAdding(long byteCount) {
-        return getReservedBytes() + byteCount > capacityBytes / 8;
+    /** Returns {@link MemoryReserve#createOversizePool} of this pool's reserve, or an independent pool if it has none. */
+    public MemoryPool createOversizeSibling(String siblingName, long siblingCapacityBytes, int copyCount) {
+        return membership == null
+                ? new MemoryPool(siblingName, siblingCapacityBytes)
+                : membership.reserve().createOversizePool(siblingName, siblingCapacityBytes, copyCount);
     }
 
     /** Returns the size of the first waiting request, or 0. */
@@ -99,7 +102,7 @@ public final class MemoryPool {
 
     /** Like {@link #hasWaiters}, for a transient pool, for which requests of its siblings may wait too. */
     public boolean isAwaited() {
-        return hasWaiters() || (reserve != null && isLargeAfterAdding(0) && reserve.hasBlockedRequest());
+        return hasWaiters() || (membership != null && membership.blocksRequest());
     }
 
     /** Returns an empty reservation. */
@@ -123,10 +126,10 @@ public final class MemoryPool {
         checkByteCount(byteCount);
         long remainingBytes = reservedBytes.addAndGet(-byteCount);
         checkState(remainingBytes >= 0, "pool %s released %s bytes more than it reserved", name, -remainingBytes);
-        if (reserve == null) {
+        if (membership == null) {
             grantWaiters();
         } else {
-            reserve.recordRelease(byteCount);
+            membership.recordRelease(byteCount);
         }
     }
 
@@ -155,7 +158,7 @@ public final class MemoryPool {
 
     private boolean tryAdd(long byteCount) {
         checkByteCount(byteCount);
-        return reserve == null ? tryAddWithinCapacity(byteCount) : reserve.tryAdd(this, byteCount);
+        return membership == null ? tryAddWithinCapacity(byteCount) : membership.tryAdd(byteCount);
     }
 
     boolean tryAddWithinCapacity(long byteCount) {
@@ -172,8 +175,8 @@ public final class MemoryPool {
     }
 
     private void countInReserve(long byteCount) {
-        if (reserve != null) {
-            reserve.recordGrowth(byteCount);
+        if (membership != null) {
+            membership.recordGrowth(byteCount);
         }
     }
 

@@ -6,16 +6,23 @@ import io.lockstep.runtime.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
- * Limits the sum of several pools, because a small node cannot set aside the largest item of every kind. A statement holds
- * one pool while it waits for another, so a strict limit would deadlock. Instead a large request waits while the sum would
- * exceed 1.5 times the reserve, except for one at a time after requests have been blocked for half a second. A pool that uses at most
- * an eighth of its capacity is never restricted. Thread-safe. See journal/large-values.md.
+ * Limits the sum of several pools, because a small node cannot set aside the largest item of every kind. Work holds one pool
+ * while it waits for another, so a strict limit would deadlock. Instead a large request waits at a limit, and one at a time
+ * is granted anyway after a delay. Thread-safe. See journal/memory-reserve.md.
+ *
+ * <ul>
+ * <li>The soft limit is 1.5 times the capacity, and applies to the pools of {@link #createPool}.
+ * <li>The hard limit is 2.25 times the capacity, and includes the pools of {@link #createOversizePool}.
+ * </ul>
  */
 public final class MemoryReserve {
-    private static final long OVERCOMMIT_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(250);
+    private static final int SOFT_LIMIT_TICKS = 2;
+    private static final int HARD_LIMIT_TICKS = 12;
 
     /** What the holders of a pool may wait for before they release their memory. */
     public enum Lifetime {
@@ -27,118 +34,187 @@ public final class MemoryReserve {
         SESSION
     }
 
-    private record Member(MemoryPool pool, Lifetime lifetime) {}
-
     private final MemoryPool total;
-
     private final List<Member> members = new CopyOnWriteArrayList<>();
 
-    // Guarded by this.
-    private boolean wasBlocked;
-    private boolean mayOvercommit;
+    // For how long some request has waited at each limit since the last one that exceeded it. Guarded by this.
+    private int softLimitTicks;
+    private int hardLimitTicks;
 
     public MemoryReserve(long capacityBytes, MeterRegistry metrics) {
         total = new MemoryPool("reserve", capacityBytes).registerMetrics(metrics);
     }
 
+    /** Returns a pool that draws on the reserve. It is never restricted within an eighth of its capacity. */
     public MemoryPool createPool(String name, long capacityBytes, Lifetime lifetime) {
-        MemoryPool pool = new MemoryPool(name, capacityBytes, this);
-        members.add(new Member(pool, lifetime));
-        return pool;
+        return addMember(new Member(name, capacityBytes, lifetime, 0));
     }
 
-    /** Starts the timer without which a request beyond the limit could wait forever. Call it on {@code loop}. */
+    /**
+     * Returns a pool with memory of its own, which one item can exceed. Such an item counts here {@code copyCount} times,
+     * for the copies that its holder makes.
+     */
+    public MemoryPool createOversizePool(String name, long capacityBytes, int copyCount) {
+        return addMember(new Member(name, capacityBytes, Lifetime.REQUEST, copyCount));
+    }
+
+    /** Starts the timer without which a request beyond a limit could wait forever. Call it on {@code loop}. */
     public void startOvercommitTimer(EventLoop loop) {
-        loop.schedule(OVERCOMMIT_INTERVAL_NANOS, () -> {
-            updateOvercommit();
+        loop.schedule(TICK_NANOS, () -> {
+            tick();
             startOvercommitTimer(loop);
         });
     }
 
-    void updateOvercommit() {
-        boolean isBlocked = hasBlockedRequest();
+    void tick() {
         synchronized (this) {
-            mayOvercommit = wasBlocked && isBlocked;
-            wasBlocked = isBlocked;
+            softLimitTicks = hasBlockedRequest() ? softLimitTicks + 1 : 0;
+            hardLimitTicks = hasWaiterBeyond(Member::exceedsHardLimit) ? hardLimitTicks + 1 : 0;
         }
         grantWaiters();
     }
 
-    /** Adds {@code byteCount} to {@code pool} if both the pool and the sum have room. */
-    boolean tryAdd(MemoryPool pool, long byteCount) {
-        if (!pool.isLargeAfterAdding(byteCount)) {
-            return pool.tryAddWithinCapacity(byteCount);
-        }
-        synchronized (this) {
-            if (pool.isLargeAfterAdding(0) && byteCount > total.getAvailableBytes()) {
-                return false;
-            }
-            boolean isOvercommit = exceedsLimit(byteCount);
-            if (!admitsGrowth(pool, byteCount) || !pool.tryAddWithinCapacity(byteCount)) {
-                return false;
-            }
-            mayOvercommit &= !isOvercommit;
-            return true;
-        }
+    private MemoryPool addMember(Member member) {
+        members.add(member);
+        return member.pool;
     }
 
-    boolean admitsGrowth(MemoryPool pool, long byteCount) {
-        if (!pool.isLargeAfterAdding(byteCount)) {
-            return true;
-        }
-        if (members.contains(new Member(pool, Lifetime.SESSION))) {
-            return admitsSessionGrowth(pool, byteCount);
-        }
-        synchronized (this) {
-            return !exceedsLimit(byteCount) || (mayOvercommit && !mustAwaitTransientPool(pool, byteCount));
-        }
+    private boolean hasBlockedRequest() {
+        return hasWaiterBeyond(Member::exceedsLimit);
     }
 
-    boolean mustAwaitTransientPool(MemoryPool pool, long byteCount) {
-        return pool.isLargeAfterAdding(byteCount)
-                && exceedsLimit(byteCount)
-                && listPools(Lifetime.TRANSIENT).anyMatch(other -> other.isLargeAfterAdding(0));
-    }
-
-    /** Nothing can wait for this memory, so it must leave room for the requests that would release it. */
-    private boolean admitsSessionGrowth(MemoryPool pool, long byteCount) {
-        long heldBytes = listPools(Lifetime.SESSION)
-                .mapToLong(MemoryPool::getReservedBytes)
-                .sum();
-        long capacityBytes = total.getCapacityBytes();
-        return heldBytes - pool.getReservedBytes() <= capacityBytes / 8
-                || heldBytes + byteCount
-                        <= (exceedsLimit(byteCount) || hasBlockedRequest() ? capacityBytes / 2 : capacityBytes);
-    }
-
-    /** Returns whether a request waits because of the sum. */
-    boolean hasBlockedRequest() {
-        return members.stream().map(Member::pool).anyMatch(pool -> {
-            long byteCount = pool.getAwaitedBytes();
-            return byteCount > 0 && pool.isLargeAfterAdding(byteCount) && exceedsLimit(byteCount);
+    private boolean hasWaiterBeyond(BiPredicate<Member, Long> exceedsLimit) {
+        return members.stream().anyMatch(member -> {
+            long byteCount = member.pool.getAwaitedBytes();
+            return byteCount > 0 && member.isLargeAfterAdding(byteCount) && exceedsLimit.test(member, byteCount);
         });
     }
 
-    void recordGrowth(long byteCount) {
-        total.forceReserve(byteCount);
-    }
-
-    void recordRelease(long byteCount) {
-        total.release(byteCount);
-        grantWaiters();
+    private boolean hasLargeTransientPool() {
+        return listMembers(Lifetime.TRANSIENT).anyMatch(member -> member.isLargeAfterAdding(0));
     }
 
     private void grantWaiters() {
         for (Member member : members) {
-            member.pool().grantWaiters();
+            member.pool.grantWaiters();
         }
     }
 
-    private boolean exceedsLimit(long byteCount) {
-        return total.getReservedBytes() + byteCount > total.getCapacityBytes() * 3 / 2;
+    private Stream<Member> listMembers(Lifetime lifetime) {
+        return members.stream().filter(member -> member.lifetime == lifetime);
     }
 
-    private Stream<MemoryPool> listPools(Lifetime lifetime) {
-        return members.stream().filter(member -> member.lifetime() == lifetime).map(Member::pool);
+    /** The rules for one pool. */
+    final class Member {
+        private final MemoryPool pool;
+        private final Lifetime lifetime;
+
+        /** 0 for a pool that draws on the reserve. */
+        private final int copyCount;
+
+        private Member(String name, long capacityBytes, Lifetime lifetime, int copyCount) {
+            this.pool = new MemoryPool(name, capacityBytes, this);
+            this.lifetime = lifetime;
+            this.copyCount = copyCount;
+        }
+
+        MemoryReserve reserve() {
+            return MemoryReserve.this;
+        }
+
+        /** Adds {@code byteCount} to the pool if both it and the reserve have room. */
+        boolean tryAdd(long byteCount) {
+            if (!isLargeAfterAdding(byteCount)) {
+                return pool.tryAddWithinCapacity(byteCount);
+            }
+            synchronized (MemoryReserve.this) {
+                if (copyCount == 0 && isLargeAfterAdding(0) && byteCount > total.getAvailableBytes()) {
+                    return false;
+                }
+                boolean exceedsLimit = exceedsLimit(byteCount);
+                boolean exceedsHardLimit = exceedsHardLimit(byteCount);
+                if (!admitsGrowth(byteCount) || !pool.tryAddWithinCapacity(byteCount)) {
+                    return false;
+                }
+                softLimitTicks = exceedsLimit ? 0 : softLimitTicks;
+                hardLimitTicks = exceedsHardLimit ? 0 : hardLimitTicks;
+                return true;
+            }
+        }
+
+        boolean admitsGrowth(long byteCount) {
+            if (!isLargeAfterAdding(byteCount)) {
+                return true;
+            }
+            if (lifetime == Lifetime.SESSION) {
+                return admitsSessionGrowth(byteCount);
+            }
+            synchronized (MemoryReserve.this) {
+                boolean hasWaited = exceedsHardLimit(byteCount)
+                        ? hardLimitTicks >= HARD_LIMIT_TICKS
+                        : softLimitTicks >= SOFT_LIMIT_TICKS;
+                return !exceedsLimit(byteCount) || (hasWaited && !hasLargeTransientPool());
+            }
+        }
+
+        boolean mustAwaitTransientPool(long byteCount) {
+            return isLargeAfterAdding(byteCount) && exceedsLimit(byteCount) && hasLargeTransientPool();
+        }
+
+        /** Returns whether a request of any pool is blocked by a sum of which this pool is a large part. */
+        boolean blocksRequest() {
+            return isLargeAfterAdding(0) && hasBlockedRequest();
+        }
+
+        void recordGrowth(long byteCount) {
+            if (copyCount == 0) {
+                total.forceReserve(byteCount);
+            }
+        }
+
+        void recordRelease(long byteCount) {
+            if (copyCount == 0) {
+                total.release(byteCount);
+            }
+            grantWaiters();
+        }
+
+        /** Nothing can wait for this memory, so it must leave room for the requests that would release it. */
+        private boolean admitsSessionGrowth(long byteCount) {
+            long heldBytes = listMembers(Lifetime.SESSION)
+                    .mapToLong(member -> member.pool.getReservedBytes())
+                    .sum();
+            long capacityBytes = total.getCapacityBytes();
+            return heldBytes - pool.getReservedBytes() <= capacityBytes / 8
+                    || heldBytes + byteCount
+                            <= (exceedsLimit(byteCount) || hasBlockedRequest() ? capacityBytes / 2 : capacityBytes);
+        }
+
+        private boolean isLargeAfterAdding(long byteCount) {
+            long capacityBytes = pool.getCapacityBytes();
+            return pool.getReservedBytes() + byteCount > (copyCount == 0 ? capacityBytes / 8 : capacityBytes - 1);
+        }
+
+        private boolean exceedsLimit(long byteCount) {
+            return exceedsHardLimit(byteCount)
+                    || (copyCount == 0 && total.getReservedBytes() + byteCount > total.getCapacityBytes() * 3 / 2);
+        }
+
+        private boolean exceedsHardLimit(long byteCount) {
+            long heapBytes = estimateHeapBytes(byteCount) - estimateHeapBytes(0);
+            for (Member member : members) {
+                heapBytes += member.estimateHeapBytes(0);
+            }
+            return heapBytes > total.getCapacityBytes() * 9 / 4;
+        }
+
+        /** A larger item than the reserve has many rows, which are not all copied at once. */
+        private long estimateHeapBytes(long addedBytes) {
+            long byteCount = pool.getReservedBytes() + addedBytes;
+            if (copyCount == 0) {
+                return byteCount;
+            }
+            return isLargeAfterAdding(addedBytes) ? Math.min(copyCount * byteCount, total.getCapacityBytes()) : 0;
+        }
     }
 }

@@ -32,10 +32,9 @@ class MemoryReserveTest {
         assertThat(writes.tryReserve(5)).isTrue();
         requestBytes(arrays, 60);
         requestBytes(writes, 60);
-        reserve.updateOvercommit();
+        runTicks(1);
         assertThat(granted).isEmpty();
-        reserve.updateOvercommit();
-        reserve.updateOvercommit();
+        runTicks(4);
         assertThat(granted).hasSize(1);
         assertThat(arrays.isAwaited()).isTrue();
         granted.getFirst().release();
@@ -52,6 +51,25 @@ class MemoryReserveTest {
         requestBytes(arrays, 80);
         assertThat(transactions.fitsReserve(20)).isFalse();
         assertThat(transactions.fitsReserve(10)).isTrue();
+    }
+
+    @Test
+    void oversizeItemWaitsLongerAtTheHardLimit() {
+        MemoryPool pages = reserve.createOversizePool("pages", 10, 5);
+        sessions.forceReserve(140);
+        assertThat(pages.tryReserve(17)).isTrue();
+        pages.release(17);
+        requestBytes(pages, 20);
+        runTicks(11);
+        assertThat(granted).isEmpty();
+        runTicks(1);
+        assertThat(granted).hasSize(1);
+    }
+
+    private void runTicks(int tickCount) {
+        for (int tick = 0; tick < tickCount; tick++) {
+            reserve.tick();
+        }
     }
 
     private void requestBytes(MemoryPool pool, long byteCount) {

@@ -1,7 +1,7 @@
 package io.lockstep.view.memory;
 
+import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.memory.MemoryPool;
-import io.micrometer.core.instrument.MeterRegistry;
 
 /**
  * Divides the heap of the view role among its kinds of work. Each pool is shared by all replicas of the node. No work
@@ -28,19 +28,19 @@ public final class ViewHeap {
     public final MemoryPool offeredBlocks;
 
     private final long totalBytes;
-    private final MeterRegistry metrics;
+    private final NodeRuntime runtime;
 
-    public ViewHeap(long totalBytes, MeterRegistry metrics) {
+    public ViewHeap(long totalBytes, NodeRuntime runtime) {
         this.totalBytes = totalBytes;
-        this.metrics = metrics;
+        this.runtime = runtime;
         frames = createPool("view_frames", 28);
-        wideFrames = createPool("view_wide_frames", 10);
+        wideFrames = createWidePool("view_wide_frames", 10);
         tasks = createPool("view_tasks", 8);
         logAppends = createPool("view_log_appends", 4);
         checkpoints = createPool("view_checkpoints", 15);
         downloads = createPool("view_downloads", 7);
         diskReads = createPool("view_disk_reads", 11);
-        wideReads = createPool("view_wide_reads", 15);
+        wideReads = createWidePool("view_wide_reads", 15);
         offeredBlocks = createPool("view_offered_blocks", 2);
     }
 
@@ -49,6 +49,13 @@ public final class ViewHeap {
     }
 
     private MemoryPool createPool(String name, int percent) {
-        return new MemoryPool(name, totalBytes * percent / 100).registerMetrics(metrics);
+        return new MemoryPool(name, totalBytes * percent / 100).registerMetrics(runtime.metrics());
+    }
+
+    private MemoryPool createWidePool(String name, int percent) {
+        return runtime.largeArrays()
+                .getPool()
+                .createOversizeSibling(name, totalBytes * percent / 100, /* copyCount= */ 1)
+                .registerMetrics(runtime.metrics());
     }
 }
