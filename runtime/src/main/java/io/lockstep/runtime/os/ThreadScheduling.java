@@ -27,17 +27,19 @@ public final class ThreadScheduling {
     private static final int SCHED_ATTR_BYTES = 48;
 
     /** A thread with a shorter slice preempts others when it wakes up; 0 is the default slice. */
-    private record Policy(String namePrefix, int niceness, int pinnedNiceness, long sliceMicros) {}
+    private record Policy(String namePrefix, int niceness, long sliceMicros) {}
 
-    // Niceness 8 gets a seventh of a contended core, and 13 the twentieth that a storage thread needs at saturation.
-    // Unless the cores are dedicated, other programs shrink that share until shards stall; see
-    // journal/fault-testing.md.
+    // Niceness 5 gets a quarter of a contended core, 8 a seventh and 13 a twentieth. Other programs shrink those
+    // shares,
+    // so only compaction, for which no write waits, gets the least; see journal/fault-testing.md.
     private static final List<Policy> POLICIES = List.of(
-            new Policy("blocking-", 0, 0, 100),
-            new Policy(LOOP_NAME_PREFIX, 0, 0, 500),
-            new Policy("ZWorker", 8, 8, 0),
-            new Policy("background-", 5, 13, 0),
-            new Policy("rocksdb:", 5, 13, 0));
+            new Policy("blocking-", 0, 100),
+            new Policy(LOOP_NAME_PREFIX, 0, 500),
+            new Policy("background-", 5, 0),
+            new Policy("ZWorker", 8, 0),
+            new Policy("rocksdb:high", 8, 0),
+            new Policy("rocksdb:low", 13, 0));
+
     /** The number of sched_setattr, which older C libraries do not wrap, by architecture. */
     private static final Map<String, Long> SET_ATTRIBUTES_CALLS = Map.of("amd64", 314L, "aarch64", 274L);
 
@@ -64,7 +66,7 @@ public final class ThreadScheduling {
                             "syscall",
                             callNumber,
                             threadId,
-                            encodeAttributes(arena, policy, !loopCpus.isEmpty()).address(),
+                            encodeAttributes(arena, policy).address(),
                             0);
                 }
             }
@@ -86,10 +88,10 @@ public final class ThreadScheduling {
     }
 
     /** Encodes {@code struct sched_attr} of sched_setattr(2), with the policy SCHED_OTHER. */
-    private static MemorySegment encodeAttributes(Arena arena, Policy policy, boolean isPinned) {
+    private static MemorySegment encodeAttributes(Arena arena, Policy policy) {
         MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
         attributes.set(JAVA_INT, 0, SCHED_ATTR_BYTES);
-        attributes.set(JAVA_INT, 16, isPinned ? policy.pinnedNiceness() : policy.niceness());
+        attributes.set(JAVA_INT, 16, policy.niceness());
         attributes.set(JAVA_LONG, 24, MICROSECONDS.toNanos(policy.sliceMicros()));
         return attributes;
     }
