@@ -20,8 +20,10 @@ import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.Codec;
+import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
 import io.lockstep.storage.PackedRows;
 import io.lockstep.storage.RowCodec;
 import java.util.ArrayList;
@@ -144,11 +146,22 @@ public final class ViewAuditClient {
     private void readPages(Scan scan, ReadRequest request) {
         Consumer<Message> onResponse = response -> {
             Page page = ((ViewMessage.Rows) response).page();
-            ReadRequest next = page.next();
-            if (scan.addPage().test(page) && next != null) {
-                loop.schedule(scan.pauseNanos().getAsLong(), () -> readPages(scan, next));
+            Consumer<Boolean> onAdded = scan.unlessCancelled(needsMoreRows -> {
+                ReadRequest next = page.next();
+                if (needsMoreRows && next != null) {
+                    loop.schedule(scan.pauseNanos().getAsLong(), () -> readPages(scan, next));
+                } else {
+                    scan.onEnd().run();
+                }
+            });
+            if (page.rows().length < LargeArrays.MIN_BYTES) {
+                onAdded.accept(scan.addPage().test(page));
             } else {
-                scan.onEnd().run();
+                loop.runBlocking(
+                        () -> scan.addPage().test(page),
+                        onAdded,
+                        scan.unlessCancelled(failure ->
+                                scan.onError().accept(SqlException.convertFailure(failure, "cannot sample a row"))));
             }
         };
         var read = new ViewMessage.Read(scan.shape(), request, REPLICA_WAIT_NANOS, true);
