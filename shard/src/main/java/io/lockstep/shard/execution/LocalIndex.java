@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An index stored beside its table. An entry maps (index id, shard key, other keys, primary key) to the primary key.
  *
- * <p>Creating an index writes nothing. The first write under a shard key value indexes that value's existing rows, so
+ * <p>Creating an index writes nothing. The first change of an entry under a shard key value indexes that value's existing rows, so
  * under each value either all rows have entries or none has.
  */
 final class LocalIndex {
@@ -38,14 +38,20 @@ final class LocalIndex {
         return definition;
     }
 
-    /** Returns whether there is an entry under the statement's shard key value. */
+    /** Returns whether the rows under the statement's shard key value have entries. Without rows, either answer is possible. */
     boolean isBuilt(StatementContext context) {
+        if (context.builtIndexes.contains(definition)) {
+            return true;
+        }
         boolean[] hasEntry = {false};
         byte[] prefix = createStorageKey(context, context.shardKey());
         context.rows().scan(prefix, KeyCodec.prefixEnd(prefix), false, _ -> {
             hasEntry[0] = true;
             return false;
         });
+        if (hasEntry[0]) {
+            context.builtIndexes.add(definition);
+        }
         return hasEntry[0];
     }
 
@@ -110,6 +116,7 @@ final class LocalIndex {
         if (before != null && after != null && hasSameEntry(context, before, after)) {
             return;
         }
+        buildIfMissing(context);
         WriteSet writeSet = context.execution().writeSet();
         RowKey entryKey = context.scratchKey;
         if (before != null) {

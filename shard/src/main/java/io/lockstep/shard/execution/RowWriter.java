@@ -97,7 +97,7 @@ final class RowWriter {
 
     private void updateIndexes(CompiledTable table, @Nullable TableRow before, @Nullable TableRow after) {
         for (LocalIndex index : table.localIndexes()) {
-            index.buildIfMissing(context);
+
             index.update(context, before, after);
         }
     }

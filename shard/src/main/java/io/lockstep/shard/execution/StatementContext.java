@@ -8,6 +8,7 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.shard.change.RowKey;
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.packed.PackedContext;
 import io.lockstep.sql.packed.PackedExpression;
 import io.lockstep.sql.plan.ImmutableKey;
@@ -52,6 +53,9 @@ final class StatementContext extends PackedContext {
     /** A key that no nested call needs. */
     final RowKey scratchKey = new RowKey();
 
+    /** The indexes that are known to have an entry for each row under the selected shard key value. */
+    final List<Index> builtIndexes = new ArrayList<>();
+
     private final Execution execution;
     private final ByteWriter shardKeyBuffer = new ByteWriter();
     private final ByteWriter resultRows = new ByteWriter();
@@ -81,7 +85,14 @@ final class StatementContext extends PackedContext {
     }
 
     void selectFirstShardKey() {
-        shardKey = execution.shardKeys().getFirst();
+        setShardKey(execution.shardKeys().getFirst());
+    }
+
+    private void setShardKey(byte[] key) {
+        if (!builtIndexes.isEmpty() && !Arrays.equals(key, shardKey)) {
+            builtIndexes.clear();
+        }
+        shardKey = key;
     }
 
     /** Confines the next run of the plan to {@code value}, which must be one of the request's shard keys or null. */
@@ -117,7 +128,7 @@ final class StatementContext extends PackedContext {
         int index = keys.size() == 1
                 ? 0
                 : Collections.binarySearch(keys, shardKeyBuffer.toByteArray(), Arrays::compareUnsigned);
-        shardKey = index < 0 ? NO_BYTES : keys.get(index);
+        setShardKey(index < 0 ? NO_BYTES : keys.get(index));
         return Arrays.equals(shardKey, 0, shardKey.length, shardKeyBuffer.array(), 0, shardKeyBuffer.size());
     }
 
@@ -185,7 +196,7 @@ final class StatementContext extends PackedContext {
         shardKeyBuffer.resetAndTrim();
         resultRows.resetAndTrim();
         resultChunks.clear();
-        shardKey = NO_BYTES;
+        setShardKey(NO_BYTES);
         rowCount = 0;
     }
 
