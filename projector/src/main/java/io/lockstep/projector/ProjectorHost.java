@@ -1,5 +1,7 @@
 package io.lockstep.projector;
 
+import io.lockstep.protocol.cluster.ShardLane;
+import java.util.stream.IntStream;
 import io.lockstep.projector.input.ShardInputs;
 import io.lockstep.projector.stage.StageCheckpoint;
 import io.lockstep.projector.stage.StageId;
@@ -49,9 +51,8 @@ public final class ProjectorHost {
         loop = runtime.loop(Service.PROJECTOR.lane());
         store = new ProjectorStore(stores);
         checkpointServer = new CheckpointServer(loop, store, this::hasCheckpoint);
-        // Each worker receives the shards' entries and writes to sockets by itself, so a small node has only one.
-        int workerCount =
-                Math.clamp(Math.min(runtime.loopCount() / 2 - 1, memory.maxWorkerCount()), 1, MAX_WORKER_COUNT);
+        int[] lanes = selectWorkerLanes(runtime.loopCount(), memory.maxWorkerCount());
+        int workerCount = lanes.length;
         var cacheBudget = new CacheBudget(memory.stateBytes() * 3 / 4, workerCount);
         var resources = new ProjectorWorker.Resources(
                 runtime,
@@ -63,13 +64,24 @@ public final class ProjectorHost {
                 memory.stateBytes() / workerCount,
                 failure -> loop.execute(() -> onStoreFailure(failure)));
         for (int index = 0; index < workerCount; index++) {
-            workers.add(new ProjectorWorker(resources, index, workerCount));
+            workers.add(new ProjectorWorker(resources, index, workerCount, lanes[index]));
         }
         runtime.metrics().gauge("lockstep.projector.cache.bytes", cacheBudget, CacheBudget::usedBytes);
         runtime.metrics()
                 .more()
                 .counter("lockstep.projector.cache.misses", List.of(), cacheBudget, CacheBudget::missCount);
         var _ = RpcEndpoint.bind(runtime.network(), Service.PROJECTOR.addressOn(runtime.nodeId()), this::onRequest);
+    }
+
+    /**
+     * Returns the lanes from the projector's own on that belong to no shard lane. Each worker receives the shards' entries
+     * and writes to sockets by itself, so fewer than half of the loops have one.
+     */
+    private static int[] selectWorkerLanes(int loopCount, int maxWorkerCount) {
+        return IntStream.iterate(Service.PROJECTOR.lane(), lane -> lane + 1)
+                .filter(lane -> lane % ShardLane.LANE_STRIDE != 0)
+                .limit(Math.clamp(Math.min(loopCount / 2 - 1, maxWorkerCount), 1, MAX_WORKER_COUNT))
+                .toArray();
     }
 
     /** Returns whether every replica has reached the cut that was the latest when it started. Thread-safe. */

@@ -14,7 +14,6 @@ import io.lockstep.projector.state.CacheBudget;
 import io.lockstep.projector.state.StateCache;
 import io.lockstep.projector.state.StoreUpdate;
 import io.lockstep.projector.state.StoreWriter;
-import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.CutAgeTimer;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -93,15 +92,15 @@ final class ProjectorWorker {
     private long intervalCount;
     private long usableDiskBytes = Long.MAX_VALUE;
 
-    ProjectorWorker(Resources resources, int index, int workerCount) {
+    ProjectorWorker(Resources resources, int index, int workerCount, int lane) {
         this.index = index;
         this.workerCount = workerCount;
         runtime = resources.runtime();
         cluster = resources.cluster();
         admission = resources.admission();
         store = resources.store();
-        loop = runtime.loop(Service.PROJECTOR.lane() + index);
-        services = createServices(resources, Service.PROJECTOR.lane() + index);
+        loop = runtime.loop(lane);
+        services = createServices(resources, lane);
         loop.execute(this::start);
     }
 

@@ -49,6 +49,10 @@ public final class RowCodec {
     private static final int SHORT_TEXT = 32;
     private static final int SMALL_INTEGER = 128;
     private static final int UUID_BYTES = 16;
+
+    /** A decimal of this many digits fits in a long, and is converted without a string. */
+    private static final int MAX_COMPACT_DIGITS = 18;
+
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private static final byte VARIABLE_LENGTH = 0;
@@ -94,6 +98,8 @@ public final class RowCodec {
                 output.writeLong(uuid.getMostSignificantBits());
                 output.writeLong(uuid.getLeastSignificantBits());
             }
+            case BigDecimal decimal when decimal.precision() <= MAX_COMPACT_DIGITS && decimal.scale() >= 0 ->
+                writeDecimal(output, decimal.scaleByPowerOfTen(decimal.scale()).longValue(), decimal.scale());
             case BigDecimal decimal ->
                 writePayload(output, DECIMAL, Decimals.format(decimal).getBytes(UTF_8));
             case byte[] bytes -> writePayload(output, BYTES, bytes);
@@ -306,10 +312,28 @@ public final class RowCodec {
                         readSigned(bytes, offset + 1, Long.BYTES),
                         readSigned(bytes, offset + 1 + Long.BYTES, Long.BYTES));
             case TEXT -> readText(bytes, offset);
-            case DECIMAL -> Decimals.parseFormatted(readText(bytes, offset));
+            case DECIMAL -> readDecimal(bytes, offset);
             case BYTES -> copyPayload(bytes, offset);
             case ARRAY -> Arrays.asList(decode(copyPayload(bytes, offset)));
         };
+    }
+
+    private static BigDecimal readDecimal(byte[] bytes, int offset) {
+        int start = payloadOffset(bytes, offset);
+        int end = skipField(bytes, offset);
+        if (end - start > MAX_COMPACT_DIGITS) {
+            return Decimals.parseFormatted(readText(bytes, offset));
+        }
+        long magnitude = 0;
+        int scale = 0;
+        for (int index = start; index < end; index++) {
+            if (bytes[index] == '.') {
+                scale = end - index - 1;
+            } else if (bytes[index] != '-') {
+                magnitude = magnitude * 10 + (bytes[index] - '0');
+            }
+        }
+        return BigDecimal.valueOf(bytes[start] == '-' ? -magnitude : magnitude, scale);
     }
 
     private static String readText(byte[] bytes, int offset) {

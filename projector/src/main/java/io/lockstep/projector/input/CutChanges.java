@@ -35,6 +35,7 @@ final class CutChanges {
     private static final int SPILLED_BYTES_PER_WINDOW_BYTE = 128;
 
     private final ShardInputs inputs;
+    private final RowChangeCursor cursor = new RowChangeCursor();
     private final Long2ObjectMap<ChangeList> changesByStorageId = new Long2ObjectOpenHashMap<>(4);
     private final List<SpillFile.Page> spilledPages = new ArrayList<>();
     private final List<byte[]> unspilledPayloads = new ArrayList<>();
@@ -61,7 +62,7 @@ final class CutChanges {
 
     void addEntry(byte[] payload) {
         if (spillFile == null && tryReserve((long) payload.length * HEAP_BYTES_PER_ENTRY_BYTE)) {
-            RowChangeCursor cursor = new RowChangeCursor(payload);
+            cursor.wrapEntry(payload, 0, payload.length);
             while (cursor.next()) {
                 getOrCreateChanges(cursor.storageId()).add(cursor);
             }

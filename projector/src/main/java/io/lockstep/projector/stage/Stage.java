@@ -263,8 +263,7 @@ public final class Stage implements StepContext {
     }
 
     boolean hasMergedCutsAhead(ClusterMetadata metadata) {
-        List<MergedCuts.Span> spans = metadata.getMergedCuts(id.dataflowId()).spans();
-        return !spans.isEmpty() && spans.getLast().lastCut() > completedCut();
+return metadata.getMergedCuts(id.dataflowId()).hasSpanAfter(completedCut());
     }
 
     /** See {@link StageInput#collectSources}. */

@@ -30,6 +30,11 @@ public record MergedCuts(List<Span> spans) {
         return null;
     }
 
+    /** Returns whether a span contains a cut after {@code cut}. */
+    public boolean hasSpanAfter(long cut) {
+ return !spans.isEmpty() && spans.getLast().lastCut() > cut;
+ }
+
     /** Returns the first cut from {@code cut} on that is not skipped, or {@link #OPEN}. */
     public long roundUp(long cut) {
         Span span = findSpan(cut);
