@@ -1,5 +1,6 @@
 package io.lockstep.projector;
 
+import io.lockstep.projector.stage.ExchangeReceiver;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -38,7 +39,6 @@ import io.lockstep.storage.StorageException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -168,12 +168,12 @@ final class StageReplica implements OperatorResources {
 
     @Override
     public Operator openExchange(int producerStage) {
-        return context().addInput(new RowReceiver(context(), subscribeToStage(producerStage)));
+        return context().addInput(new RowReceiver(context(), definition.projectorPartitions(), createSubscriber(producerStage)));
     }
 
     @Override
     public Operator openRelay(int producerStage, Consumer<EncodedChange> sink) {
-        return context().addInput(new ViewChangeRelay(context(), subscribeToStage(producerStage), sink));
+        return context().addInput(new ViewChangeRelay(context(), definition.projectorPartitions(), createSubscriber(producerStage), sink));
     }
 
     @Override
@@ -181,18 +181,17 @@ final class StageReplica implements OperatorResources {
         return context()::writeViewChange;
     }
 
-    private List<Subscription> subscribeToStage(int producerStage) {
-        return IntStream.range(0, definition.projectorPartitions())
-                .mapToObj(producer -> subscribe(new StreamId(definition.id(), producerStage, producer, id.partition())))
-                .toList();
+    private ExchangeReceiver.Subscriber createSubscriber(int producerStage) {
+        return (producer, onFramesAvailable) ->
+                subscribe(new StreamId(definition.id(), producerStage, producer, id.partition()), onFramesAvailable);
     }
 
-    private Subscription subscribe(StreamId streamId) {
+    private Subscription subscribe(StreamId streamId, Runnable onFramesAvailable) {
         Stage consumer = context();
         var listener = new StreamSubscriber.Listener() {
             @Override
             public void onFramesAvailable() {
-                services.stages().scheduler().wake(consumer);
+                onFramesAvailable.run();
             }
 
             @Override
@@ -219,8 +218,7 @@ final class StageReplica implements OperatorResources {
                         "it has no checkpoint, and its start cut " + startCut.number() + " has expired");
             }
             stage = new Stage(
-                    id,
-                    startCut.number(),
+id, compiled.depth(), startCut.number(),
                     compiled.routing().apply(id.partition()),
                     services.stages(),
                     this::onFailure);

@@ -125,9 +125,10 @@ class ProjectorHostTest {
     }
 
     @Test
-    void idleViewsShareOneWatermark() {
+    void linkCarriesOneWatermarkAndOnlyTheFramesWithChanges() {
         var fixture = new ProjectorFixture(1, LARGE_MEMORY_BYTES);
         IntStream.range(0, 50).forEach(_ -> fixture.createView(AGGREGATE, false, 1, 2));
+        fixture.createView("SELECT id FROM b", false, 1, 8);
         publishEmptyCuts(fixture);
         List<StreamMessage.Frames> messages = new ArrayList<>();
         fixture.simulation.network().setInterceptor((_, _, message) -> {
@@ -136,13 +137,27 @@ class ProjectorHostTest {
             }
             return message;
         });
-        fixture.upsertRow("b", 1, null, null, "unused");
+        fixture.upsertRow("b", 1, null, null, null);
         fixture.assertViewsAreExact();
 
         assertThat(messages).singleElement().satisfies(message -> {
-            assertThat(message.frames()).isEmpty();
+            assertThat(message.frames()).hasSize(1);
             assertThat(message.progress().watermarks()).as("id and cut").hasSize(2);
         });
+    }
+
+    @Test
+    void stalledDataflowLeavesTheSharedWatermark() {
+        var fixture = new ProjectorFixture(1, LARGE_MEMORY_BYTES, 3);
+        var healthy = fixture.createView(AGGREGATE, false, 2, 1).partitions().getFirst();
+        var stalled = fixture.createView(AGGREGATE, false, 3, 1).partitions().getFirst();
+        publishEmptyCuts(fixture);
+        fixture.simulation.node(5).crash();
+        fixture.simulation.node(6).crash();
+        fixture.publishCut();
+        fixture.simulation.runFor(Duration.ofMillis(50));
+
+        assertThat(healthy.appliedCut()).isEqualTo(stalled.appliedCut() + 1);
     }
 
     @Test

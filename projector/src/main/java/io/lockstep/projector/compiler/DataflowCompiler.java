@@ -89,12 +89,12 @@ public final class DataflowCompiler {
         Encoder changes = isChangeFeed ? consolidate(gathered) : gathered;
         List<CompiledStage> stages = new ArrayList<>(builder.finishedStages());
         stages.add(new CompiledStage(
-                StreamId.VIEW_STAGE, getViewStagePartitionCount(), this::routeToViewPartitions, changes::createRoot));
+                StreamId.VIEW_STAGE, builder.computeNextDepth(), getViewStagePartitionCount(), this::routeToViewPartitions, changes::createRoot));
         return stages;
     }
 
     private Encoder relayToViewStage(Encoder input) {
-        int stageIndex = builder.finishStage(input::createRoot, _ -> routeToViewStage());
+        int stageIndex = builder.finishStage(builder.computeNextDepth(), input::createRoot, _ -> routeToViewStage());
         return (resources, sink) -> resources.openRelay(stageIndex, sink);
     }
 

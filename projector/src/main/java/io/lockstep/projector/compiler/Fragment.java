@@ -14,20 +14,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * An operator tree whose stage is not finished yet. Columns that nothing uses keep their positions and hold null.
  *
+ * @param depth the largest number of exchanges between a table and these rows
  * @param partitionColumns the columns whose hash gives the partition of each row, or null if there are none such
  * @param selection each column as a field of the source's rows or as a constant; itself null if those rows are the columns.
  *     Filters and projections read through it, so selecting and reordering columns copies nothing
  */
 record Fragment(
-        List<SqlType> types,
+ int depth,        List<SqlType> types,
         @Nullable List<Integer> partitionColumns,
         @Nullable List<Expression> selection,
         Function<OperatorResources, Operator> source) {
     Fragment(
-            List<SqlType> types,
+ int depth,            List<SqlType> types,
             @Nullable List<Integer> partitionColumns,
             Function<OperatorResources, Operator> source) {
-        this(types, partitionColumns, null, source);
+        this(depth, types, partitionColumns, null, source);
     }
 
     /** Returns the selection in which column i is the field {@code fields[i]}, or null if that is negative. */

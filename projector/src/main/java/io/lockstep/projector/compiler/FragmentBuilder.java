@@ -54,14 +54,19 @@ final class FragmentBuilder {
         return finishedStages;
     }
 
+    /** Returns the depth of a stage that reads, directly or not, all finished ones. */
+    int computeNextDepth() {
+        return finishedStages.stream().mapToInt(stage -> stage.depth() + 1).max().orElse(0);
+    }
+
     Fragment createSingleRow() {
-        return new Fragment(
+        return new Fragment(0, 
                 List.of(), List.of(), resources -> new SingleRowOperator(resources.context(), ownsEmptyKey(resources)));
     }
 
     Fragment filter(Fragment input, Expression predicate) {
         PackedExpression compiled = PackedExpression.compile(input.bindToSource(predicate));
-        return new Fragment(
+        return new Fragment(input.depth(), 
                 input.types(),
                 input.partitionColumns(),
                 input.selection(),
@@ -77,10 +82,10 @@ final class FragmentBuilder {
         List<Integer> partitionColumns = findPartitionColumns(input, expressions);
         List<Expression> bound = input.bindAllToSource(expressions);
         if (bound.stream().allMatch(FragmentBuilder::isSelectable)) {
-            return new Fragment(types, partitionColumns, bound, input.source());
+            return new Fragment(input.depth(), types, partitionColumns, bound, input.source());
         }
         Projection projection = Projection.compile(bound);
-        return new Fragment(
+        return new Fragment(input.depth(), 
                 types,
                 partitionColumns,
                 resources -> MapOperator.createProjection(
@@ -89,7 +94,7 @@ final class FragmentBuilder {
 
     /** Replaces each row by its {@code columns} and then its {@code partition}. */
     Fragment appendPartition(Fragment input, List<Integer> columns, ToIntFunction<PackedRow> partition) {
-        return new Fragment(
+        return new Fragment(input.depth(), 
                 concatenate(Lists.transform(columns, input.types()::get), List.of(SqlType.INTEGER)),
                 findPartitionColumns(input, Lists.transform(columns, input::getColumn)),
                 resources -> MapOperator.createPartitionAppender(
@@ -97,14 +102,14 @@ final class FragmentBuilder {
     }
 
     Fragment pairUpdates(Fragment input, boolean emitsInsertionFirst) {
-        return new Fragment(
+        return new Fragment(input.depth(), 
                 input.types(),
                 input.partitionColumns(),
                 resources -> new UpdatePairingOperator(input.createOperator(resources), emitsInsertionFirst));
     }
 
     Fragment union(List<Fragment> inputs) {
-        return new Fragment(
+        return new Fragment(findMaxDepth(inputs), 
                 inputs.getFirst().types(),
                 null,
                 resources -> new UnionOperator(inputs.stream()
@@ -116,7 +121,7 @@ final class FragmentBuilder {
     Fragment aggregate(Fragment input, int keyCount, List<AggregateCall> calls) {
         Fragment rows = collocate(input, Plans.getOrdinals(keyCount));
         List<SqlType> keyTypes = input.types().subList(0, keyCount);
-        return new Fragment(
+        return new Fragment(rows.depth(), 
                 concatenate(keyTypes, Lists.transform(calls, AggregateCall::type)),
                 rows.partitionColumns(),
                 resources -> new AggregateOperator(
@@ -130,7 +135,7 @@ final class FragmentBuilder {
 
     Fragment selectTopK(Fragment input, TopKOperator.Window window) {
         Fragment rows = collocate(input, Ints.asList(window.groupColumns()));
-        return new Fragment(
+        return new Fragment(rows.depth(), 
                 input.types(),
                 rows.partitionColumns(),
                 resources -> new TopKOperator(
@@ -157,7 +162,7 @@ final class FragmentBuilder {
         PackedExpression predicate = residual.equals(Expressions.TRUE)
                 ? null
                 : PackedExpression.compile(Expressions.substituteColumns(residual, selection));
-        return new Fragment(
+        return new Fragment(findMaxDepth(List.of(leftRows, rightRows)), 
                 types,
                 kind == Plan.JoinKind.FULL || leftColumns.stream().anyMatch(column -> column >= left.columnCount())
                         ? null
@@ -179,9 +184,9 @@ final class FragmentBuilder {
     }
 
     /** Adds a stage that runs on every partition, and returns its index. */
-    int finishStage(Function<OperatorResources, Operator> rootFactory, IntFunction<StageOutput.Routing> routing) {
+    int finishStage(int depth, Function<OperatorResources, Operator> rootFactory, IntFunction<StageOutput.Routing> routing) {
         int stageIndex = finishedStages.size() + 1;
-        finishedStages.add(new CompiledStage(stageIndex, partitionCount, routing, rootFactory));
+        finishedStages.add(new CompiledStage(stageIndex, depth, partitionCount, routing, rootFactory));
         return stageIndex;
     }
 
@@ -194,6 +199,10 @@ final class FragmentBuilder {
                 .map(column -> expressions.indexOf(input.getColumn(column)))
                 .toList();
         return positions.contains(-1) ? null : positions;
+    }
+
+    private static int findMaxDepth(List<Fragment> inputs) {
+        return inputs.stream().mapToInt(Fragment::depth).max().orElse(0);
     }
 
     private static boolean isSelectable(Expression expression) {
@@ -252,9 +261,9 @@ final class FragmentBuilder {
         int[] consumers = IntStream.range(0, partitionCount).toArray();
         ToIntFunction<PackedRow> shard = KeyEncoder.ofColumns(keyColumns).createPartitioner(shardCount);
         ToIntFunction<PackedRow> destination = row -> getPartitionOf(shard.applyAsInt(row));
-        int stageIndex = finishStage(
+        int stageIndex = finishStage(input.depth(), 
                 input::createOperator, partition -> StageOutput.Routing.ofRows(consumers, destination, partition));
-        return new Fragment(input.types(), columns, resources -> resources.openExchange(stageIndex));
+        return new Fragment(input.depth() + 1, input.types(), columns, resources -> resources.openExchange(stageIndex));
     }
 
     /** Rows are routed through the shard of their key, so that a table is partitioned by its shard key without an exchange. */

@@ -89,7 +89,7 @@ final class PlanCompiler {
         int shardKey = scan.table().hasPrimaryKey()
                 ? Ints.indexOf(columns, scan.table().getShardKeyColumn())
                 : -1;
-        return new Fragment(
+        return new Fragment(0, 
                 scan.types(),
                 shardKey < 0 ? null : List.of(shardKey),
                 Fragment.selectFields(scan.types(), columns),
@@ -100,7 +100,7 @@ final class PlanCompiler {
 
     private Fragment compileValues(Plan.Values values) {
         if (values.rows().isEmpty()) {
-            return new Fragment(values.types(), null, _ -> new UnionOperator(List.of()));
+            return new Fragment(0, values.types(), null, _ -> new UnionOperator(List.of()));
         }
         return builder.union(values.rows().stream()
                 .map(row -> builder.project(builder.createSingleRow(), row))

@@ -1,6 +1,5 @@
 package io.lockstep.projector.output;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -41,7 +40,12 @@ public final class OutputLog {
     private final NavigableSet<StreamPosition> segmentKeys = new TreeSet<>();
 
     private final long firstIndexedCut;
-    private OutputWatermark watermark;
+
+    /** The last cut that the stage has run. */
+    private final OutputWatermark watermark;
+
+    /** What the subscribers follow. It may lag behind, or pass the cuts for which the stage is idle. */
+    private OutputWatermark announcedWatermark;
 
     /** No frame lies at or after this position. */
     private StreamPosition framesEndPosition;
@@ -56,6 +60,7 @@ public final class OutputLog {
     /** Opens a log whose stored segments cover the cuts from {@code firstRetainedCut} to {@code watermark}. */
     public OutputLog(StateReader store, byte[] prefix, long firstRetainedCut, OutputWatermark watermark) {
         this.watermark = watermark;
+ announcedWatermark = watermark;
         this.store = store;
         this.prefix = prefix;
         this.firstRetainedCut = firstRetainedCut;
@@ -93,14 +98,8 @@ public final class OutputLog {
         closeFrame(true);
     }
 
-    /** Replaces the watermark by another that is at the same cut. */
-    public void setWatermark(OutputWatermark next) {
-        checkArgument(
-                next.getCut() == watermark.getCut(),
-                "cannot move from cut %s to %s",
-                watermark.getCut(),
-                next.getCut());
-        watermark = next;
+    public void announceWith(OutputWatermark next) {
+ announcedWatermark = next;
         onChanged.run();
     }
 
@@ -150,12 +149,12 @@ public final class OutputLog {
         onChanged = listener;
     }
 
-    OutputWatermark watermark() {
-        return watermark;
+    OutputWatermark announcedWatermark() {
+ return announcedWatermark;
     }
 
     StreamPosition getEndPosition() {
-        return new StreamPosition(watermark.getCut() + 1, framesEndPosition.part());
+        return new StreamPosition(Math.max(watermark.getCut(), announcedWatermark.getCut()) + 1, framesEndPosition.part());
     }
 
     long firstRetainedCut() {
@@ -174,6 +173,7 @@ public final class OutputLog {
 
     private void addFrame(byte[] changes, boolean isLast) {
         long cut = watermark.getCut() + 1;
+        checkState(cut > announcedWatermark.getCut(), "cut %s has a change, but was announced as complete", cut);
         Frame frame = new Frame(cut, cut, framesEndPosition.part(), isLast, changes);
         recentFrames.add(frame);
         framesEndPosition = frame.nextPosition();

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The last cut that some output logs have completed: those of one running stage, or of many idle ones. */
+/** The last cut that some output logs have completed: those of one stage, or of many. */
 public final class OutputWatermark {
     private final long id;
     private final List<OutgoingLink.Announcement> announcements = new ArrayList<>();

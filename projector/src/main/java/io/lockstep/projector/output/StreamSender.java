@@ -71,7 +71,7 @@ final class StreamSender {
             sentBytes += frame.sizeBytes();
             link.addFrame(subscriptionId, frame);
         }
-        setWatermark(reader.isAtEnd() && reader.position().part() == 0 ? log.watermark() : null);
+        setWatermark(reader.isAtEnd() && reader.position().part() == 0 ? log.announcedWatermark() : null);
         return sentBytes - startBytes;
     }
 

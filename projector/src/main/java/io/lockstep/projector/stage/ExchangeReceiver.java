@@ -1,29 +1,51 @@
 package io.lockstep.projector.stage;
 
-import static com.google.common.base.Preconditions.checkState;
-
-import io.lockstep.projector.operator.Operator;
-import io.lockstep.projector.operator.StepContext;
-import io.lockstep.protocol.stream.ChangeReader;
-import io.lockstep.protocol.stream.Frame;
-import io.lockstep.protocol.stream.Subscription;
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Multiset;
 import io.lockstep.protocol.stream.Watermark;
+import io.lockstep.protocol.stream.Frame;
+import java.util.ArrayList;
+import java.util.BitSet;
+import com.google.common.collect.LinkedHashMultiset;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.List;
+import java.util.stream.IntStream;
+import io.lockstep.protocol.stream.ChangeReader;
+import io.lockstep.protocol.stream.Subscription;
 import java.util.Set;
-
-/** Merges the streams that all partitions of an earlier stage send to this partition, in partition order. */
+import java.util.List;
+import io.lockstep.projector.operator.Operator;
+import static com.google.common.base.Preconditions.checkState;
+/**
+ * Merges the streams that all partitions of an earlier stage send to this partition, in partition order. Streams without
+ * frames are parked, so a step visits only their few watermarks.
+ */
 public abstract class ExchangeReceiver extends Operator implements StageInput {
-    private final StepContext context;
-    private final List<Subscription> subscriptions;
+    /** Subscribes to the stream of one producer partition. */
+    public interface Subscriber {
+        Subscription subscribe(int producerPartition, Runnable onFramesAvailable);
+    }
+
+    private final Stage stage;
+    private final Runnable watermarkListener;
+    private final List<Subscription> subscriptions = new ArrayList<>();
+    private final BitSet unparkedSources = new BitSet();
+
+    /** For each source, the watermark at which it is parked. */
+    private final @Nullable Watermark[] watermarksBySource;
+
+    private final Multiset<Watermark> parkedCounts = LinkedHashMultiset.create();
     private final ChangeReader noChanges = new ChangeReader(new byte[0]);
     private ChangeReader changes = noChanges;
     private int sourceIndex;
     private long cut;
 
-    ExchangeReceiver(StepContext context, List<Subscription> subscriptions) {
-        this.context = context;
-        this.subscriptions = subscriptions;
+    ExchangeReceiver(Stage stage, int sourceCount, Subscriber subscriber) {
+        this.stage = stage;
+        watermarkListener = stage::wake;
+        watermarksBySource = new Watermark[sourceCount];
+        unparkedSources.set(0, sourceCount);
+        IntStream.range(0, sourceCount)
+                .forEach(source -> subscriptions.add(subscriber.subscribe(source, () -> onSourceChanged(source))));
     }
 
     /** Handles the current change of {@code reader}, and returns whether it has emitted a row. */
@@ -33,27 +55,34 @@ public abstract class ExchangeReceiver extends Operator implements StageInput {
     public Readiness prepareStep(long firstCut, long lastCut) {
         cut = lastCut;
         boolean isChanged = false;
-        for (Subscription subscription : subscriptions) {
+        for (int source = unparkedSources.nextSetBit(0); source >= 0; source = unparkedSources.nextSetBit(source + 1)) {
+            Subscription subscription = subscriptions.get(source);
             Frame frame;
             while ((frame = subscription.peekQueued()) != null && frame.cut() < cut) {
                 checkState(
                         frame.payload().length == 0, "changes of cut %s were skipped before cut %s", frame.cut(), cut);
                 subscription.poll();
             }
-            if (frame == null && !subscription.hasReceivedCut(cut)) {
-                return Readiness.UNAVAILABLE;
+            if (frame == null && !tryPark(source) && !subscription.hasReceivedCut(cut)) {
+                return Readiness.AWAITING_STREAM;
             }
             isChanged |= frame != null && frame.cut() == cut && frame.payload().length > 0;
+        }
+        for (Watermark watermark : parkedCounts.elementSet()) {
+            if (watermark.getCut() < cut) {
+                return Readiness.AWAITING_STREAM;
+            }
         }
         return isChanged ? Readiness.CHANGED : Readiness.UNCHANGED;
     }
 
     @Override
     public PollResult poll() {
-        while (!context.shouldYield()) {
+        while (!stage.shouldYield()) {
             if (!changes.next()) {
                 changes = noChanges;
-                if (sourceIndex == subscriptions.size()) {
+                sourceIndex = unparkedSources.nextSetBit(sourceIndex);
+                if (sourceIndex < 0) {
                     sourceIndex = 0;
                     return pause(PollResult.END);
                 }
@@ -69,29 +98,48 @@ public abstract class ExchangeReceiver extends Operator implements StageInput {
 
     @Override
     public boolean collectSources(Set<ProgressSource> sources, LongSet storageIds) {
-        for (Subscription subscription : subscriptions) {
-            Watermark watermark = subscription.findIdleWatermark();
-            if (watermark == null) {
-                return false;
-            }
-            sources.add(new WatermarkSource(watermark));
-        }
-        return true;
+        parkedCounts.elementSet().forEach(watermark -> sources.add(new WatermarkSource(watermark)));
+        return unparkedSources.isEmpty();
     }
 
     @Override
     public void suspend() {
-        subscriptions.forEach(Subscription::park);
+        parkedCounts.elementSet().forEach(watermark -> watermark.removeListener(watermarkListener));
     }
 
     @Override
     public void resume(long nextCut) {
-        subscriptions.forEach(Subscription::unpark);
+        parkedCounts.elementSet().forEach(watermark -> watermark.addListener(watermarkListener));
     }
 
     @Override
     public void close() {
+        suspend();
         subscriptions.forEach(Subscription::close);
+    }
+
+    private boolean tryPark(int source) {
+        Watermark watermark = subscriptions.get(source).park();
+        if (watermark != null) {
+            unparkedSources.clear(source);
+            watermarksBySource[source] = watermark;
+            if (parkedCounts.add(watermark, 1) == 0) {
+                watermark.addListener(watermarkListener);
+            }
+        }
+        return watermark != null;
+    }
+
+    private void onSourceChanged(int source) {
+        stage.wake();
+        Watermark watermark = watermarksBySource[source];
+        if (watermark != null) {
+            unparkedSources.set(source);
+            watermarksBySource[source] = null;
+            if (parkedCounts.remove(watermark, 1) == 1) {
+                watermark.removeListener(watermarkListener);
+            }
+        }
     }
 
     private boolean openNextFrame() {

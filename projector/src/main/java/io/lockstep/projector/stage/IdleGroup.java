@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import io.lockstep.projector.output.OutputWatermark;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;
 import it.unimi.dsi.fastutil.longs.LongIterator;
@@ -19,39 +18,50 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stages that have had no input for a while, and that wait for the same sources. The group completes each cut for all of
- * them at once, with one watermark for all their streams. A stage leaves before a cut that has input for it.
+ * them at once. A stage leaves before a cut that has input for it.
  */
-final class IdleGroup {
+final class IdleGroup implements SharedWatermark.Member {
     private static final Logger LOG = LoggerFactory.getLogger(IdleGroup.class);
     private static final int MAX_CUTS_PER_ROUND = 64;
 
+    record Key(int depth, Set<ProgressSource> sources) {}
+
     private final StageScheduler scheduler;
     private final ClusterView cluster;
-    private final Set<ProgressSource> sources;
+    private final Key key;
     private final List<ProgressSource.Reader> readers;
-    private final OutputWatermark watermark;
+    private final SharedWatermark watermark;
     private final Map<Stage, LongSet> storageIdsByStage = new LinkedHashMap<>();
     private final SetMultimap<Long, Stage> stagesByStorageId = LinkedHashMultimap.create();
+
+    private volatile long completedCut;
 
     /** According to this metadata, no stage of the group has a span of merged cuts ahead. */
     private @Nullable ClusterMetadata checkedMetadata;
 
-    IdleGroup(StageScheduler scheduler, ClusterView cluster, Set<ProgressSource> sources, OutputWatermark watermark) {
+    IdleGroup(StageScheduler scheduler, ClusterView cluster, Key key, SharedWatermark watermark, long completedCut) {
         this.scheduler = scheduler;
         this.cluster = cluster;
-        this.sources = sources;
+        this.key = key;
+ this.completedCut = completedCut;
         this.watermark = watermark;
-        readers = sources.stream()
-                .map(source -> source.openReader(watermark.getCut() + 1, () -> scheduler.wake(this)))
+        readers = key.sources().stream()
+                .map(source -> source.openReader(completedCut + 1, () -> scheduler.wake(this)))
                 .toList();
     }
 
-    Set<ProgressSource> sources() {
-        return sources;
+    Key key() {
+        return key;
     }
 
-    OutputWatermark watermark() {
-        return watermark;
+    /** Thread-safe. */
+    @Override
+    public long completedCut() {
+        return completedCut;
+    }
+
+    List<Stage> listStages() {
+        return List.copyOf(storageIdsByStage.keySet());
     }
 
     void addStage(Stage stage, LongSet storageIds) {
@@ -75,9 +85,9 @@ final class IdleGroup {
         long latestCut = cluster.latestCut().number();
         wakeMergingStages(cluster.metadata());
         try {
-            for (int cutCount = 1; !storageIdsByStage.isEmpty() && watermark.getCut() < latestCut; cutCount++) {
+            for (int cutCount = 1; !storageIdsByStage.isEmpty() && completedCut < latestCut; cutCount++) {
                 int stageCount = storageIdsByStage.size();
-                if (!tryCompleteCut(watermark.getCut() + 1)) {
+                if (!tryCompleteCut(completedCut + 1)) {
                     return;
                 }
                 // A woken stage runs first, so that the cuts that it needs are still in the reader's window.
@@ -88,7 +98,7 @@ final class IdleGroup {
             }
         } catch (RuntimeException e) {
             LOG.debug("Waking {} idle stages, which handle the failure of their input", storageIdsByStage.size(), e);
-            List.copyOf(storageIdsByStage.keySet()).forEach(scheduler::wake);
+            listStages().forEach(scheduler::wake);
         }
     }
 
@@ -108,7 +118,8 @@ final class IdleGroup {
                 return false;
             }
         }
-        watermark.advanceTo(cut);
+        watermark.onMemberAdvanced(cut - 1, cut);
+ completedCut = cut;
         return true;
     }
 

@@ -3,18 +3,16 @@ package io.lockstep.projector.stage;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
-import io.lockstep.protocol.stream.Subscription;
 import io.lockstep.storage.PackedRow;
-import java.util.List;
 
 /** Emits the rows that an exchange delivers, in place, and passes its error rows on. */
 public final class RowReceiver extends ExchangeReceiver {
     private final StepContext context;
     private final PackedRow row = new PackedRow();
 
-    public RowReceiver(StepContext context, List<Subscription> subscriptions) {
-        super(context, subscriptions);
-        this.context = context;
+    public RowReceiver(Stage stage, int sourceCount, Subscriber subscriber) {
+        super(stage, sourceCount, subscriber);
+        this.context = stage;
     }
 
     @Override

@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one operator tree, one step per cut or per span of {@link MergedCuts}, in slices of bounded duration. */
-public final class Stage implements StepContext {
+public final class Stage implements StepContext, SharedWatermark.Member {
     private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
     private static final int MAX_WORK_PER_SLICE = 8192;
     private static final int WORK_PER_CLOCK_READ = 32;
@@ -50,6 +50,7 @@ public final class Stage implements StepContext {
     }
 
     private final StageId id;
+    private final int depth;
     private final long startCut;
     private final StageServices services;
     private final Consumer<Throwable> onFailure;
@@ -59,10 +60,13 @@ public final class Stage implements StepContext {
     private final List<StageInput> inputs = new ArrayList<>();
     private Operator root = new UnionOperator(List.of());
 
-    /** While the stage is idle, the watermark of its group replaces this. */
+    /** While the stage is idle, the cut of its group replaces this. */
     private volatile long completedCut;
 
     private volatile @Nullable IdleGroup idleGroup;
+
+    private @Nullable SharedWatermark sharedWatermark;
+    private boolean awaitsStream;
 
     /** The last cut that had input. */
     private long lastActiveCut;
@@ -88,11 +92,13 @@ public final class Stage implements StepContext {
     /** Resumes from the stored checkpoint, or starts at {@code startCut} if there is none. */
     public Stage(
             StageId id,
+            int depth,
             long startCut,
             StageOutput.Routing routing,
             StageServices services,
             Consumer<Throwable> onFailure) {
         this.id = id;
+ this.depth = depth;
         this.startCut = startCut;
         this.services = services;
         this.onFailure = onFailure;
@@ -108,7 +114,7 @@ public final class Stage implements StepContext {
                 state,
                 output,
                 services,
-                () -> services.scheduler().wake(this));
+                this::wake);
     }
 
     public StageState state() {
@@ -116,9 +122,10 @@ public final class Stage implements StepContext {
     }
 
     /** Thread-safe. */
+    @Override
     public long completedCut() {
         IdleGroup group = idleGroup;
-        long groupCut = group == null ? 0 : group.watermark().getCut();
+        long groupCut = group == null ? 0 : group.completedCut();
         // The group may have advanced after the stage left it.
         return group != null && group.equals(idleGroup) ? groupCut : completedCut;
     }
@@ -168,7 +175,7 @@ public final class Stage implements StepContext {
     public void requestCheckpoint(long firstNeededCut) {
         // The subscriber of a change feed has no checkpoint that would hold back firstNeededCut.
         checkpointer.request(completedCut(), Math.min(firstNeededCut, output.findOldestUnsentCut()));
-        services.scheduler().wake(this);
+        wake();
     }
 
     /** Must not be called from within a slice. */
@@ -238,15 +245,46 @@ public final class Stage implements StepContext {
         computation = Computation.start(
                 services.scheduler().getLoop(),
                 work,
-                onSuccess.andThen(_ -> services.scheduler().wake(this)),
+                onSuccess.andThen(_ -> wake()),
                 failure -> {
                     if (failure instanceof SqlException error) {
                         onError.accept(error);
                     } else {
                         computationFailure = failure;
                     }
-                    services.scheduler().wake(this);
+                    wake();
                 });
+    }
+
+    void wake() {
+        services.scheduler().wake(this);
+    }
+
+    /** Returns the largest number of exchanges between a table and this stage. */
+    int depth() {
+        return depth;
+    }
+
+    /** Returns whether only a {@link #wake} can let the stage continue. */
+    boolean awaitsStream() {
+        return awaitsStream;
+    }
+
+    boolean sharesWatermark() {
+        return sharedWatermark != null;
+    }
+
+    /** Lets the streams follow {@code shared}, or with null a watermark of their own. */
+    void setSharedWatermark(@Nullable SharedWatermark shared) {
+        if (sharedWatermark != null) {
+            sharedWatermark.removeMember(this);
+            output.announceWith(null);
+        }
+        sharedWatermark = shared;
+        if (shared != null) {
+            shared.addMember(this);
+            output.announceWith(shared.watermark());
+        }
     }
 
     boolean isInStep() {
@@ -272,7 +310,6 @@ return metadata.getMergedCuts(id.dataflowId()).hasSpanAfter(completedCut());
     }
 
     void joinIdleGroup(IdleGroup group) {
-        output.shareWatermark(group.watermark());
         inputs.forEach(StageInput::suspend);
         idleGroup = group;
     }
@@ -280,7 +317,7 @@ return metadata.getMergedCuts(id.dataflowId()).hasSpanAfter(completedCut());
     void leaveIdleGroup() {
         completedCut = completedCut();
         idleGroup = null;
-        output.restoreWatermark(completedCut);
+        output.completeCuts(completedCut);
         inputs.forEach(input -> input.resume(completedCut + 1));
     }
 
@@ -291,6 +328,7 @@ return metadata.getMergedCuts(id.dataflowId()).hasSpanAfter(completedCut());
     /** Runs steps up to the latest cut. A failure stops only this stage, because its state can be recomputed. */
     Outcome runSlice() {
         workCount = 0;
+ awaitsStream = false;
         isSliceOver = false;
         meter = WorkMeter.getCurrent();
         sliceEndUnits = meter.getTotalUnits() + WorkMeter.BUDGET_UNITS;
@@ -341,6 +379,9 @@ return metadata.getMergedCuts(id.dataflowId()).hasSpanAfter(completedCut());
             lastActiveCut = isInStep ? stepCut : lastActiveCut;
             isInStep = false;
             stepRunningNanos = 0;
+            if (sharedWatermark != null) {
+ sharedWatermark.onMemberAdvanced(completedCut, stepCut);
+ }
             completedCut = stepCut;
             output.completeCuts(stepCut);
         }
@@ -358,7 +399,8 @@ return metadata.getMergedCuts(id.dataflowId()).hasSpanAfter(completedCut());
                 "the steps after cut %s are no longer known",
                 completedCut);
         StageInput.Readiness readiness = prepareInputs();
-        if (readiness == StageInput.Readiness.UNAVAILABLE || stepCut > latestCut) {
+        awaitsStream = readiness == StageInput.Readiness.AWAITING_STREAM;
+        if (awaitsStream || readiness == StageInput.Readiness.UNAVAILABLE || stepCut > latestCut) {
             return false;
         }
         isInStep = readiness == StageInput.Readiness.CHANGED || isInitialStep();

@@ -9,7 +9,9 @@ public interface StageInput {
     enum Readiness {
         UNCHANGED,
         CHANGED,
-        UNAVAILABLE
+        UNAVAILABLE,
+        /** Unavailable until the input wakes this stage in particular. */
+        AWAITING_STREAM
     }
 
     /** Prepares to deliver the changes of a range of cuts. It is called again until every input is available. */

@@ -1,5 +1,6 @@
 package io.lockstep.projector.stage;
 
+import org.jspecify.annotations.Nullable;
 import io.lockstep.projector.operator.EncodedChange;
 import io.lockstep.projector.operator.ValueTooLargeException;
 import io.lockstep.projector.output.OutputLog;
@@ -110,14 +111,9 @@ public final class StageOutput {
         watermark.advanceTo(cut);
     }
 
-    /** Lets {@code shared} end the following cuts, until {@link #restoreWatermark}. */
-    void shareWatermark(OutputWatermark shared) {
-        forEachLog(log -> log.setWatermark(shared));
-    }
-
-    void restoreWatermark(long completedCut) {
-        watermark.advanceTo(completedCut);
-        shareWatermark(watermark);
+    /** Lets the subscribers follow {@code shared}, or with null the stage's own watermark. */
+    void announceWith(@Nullable OutputWatermark shared) {
+        forEachLog(log -> log.announceWith(shared != null ? shared : watermark));
     }
 
     long getTotalBytes() {

@@ -7,19 +7,15 @@ import io.lockstep.projector.state.StateCache;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.CutAgeTimer;
 import io.lockstep.runtime.EventLoop;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 
 /**
  * Shares one event loop among stages. A loop iteration runs every stage that keeps up, and one slice of
  * one backlogged stage (a build, a catch-up or a large fan-out), so the backlog delays other work by one slice at most.
- * Stages without input do not run: they advance with an {@link IdleGroup}.
+ * Stages without input do not run: see {@link StageProgress}.
  */
 public final class StageScheduler {
     private static final long MIN_DIRTY_LIMIT_BYTES = 16 << 10;
@@ -34,18 +30,13 @@ public final class StageScheduler {
     /** Follows a round that could not send everything. */
     private static final long SEND_PAUSE_NANOS = MILLISECONDS.toNanos(1);
 
-    /** Joining and leaving a group costs about as much as this many empty steps. */
-    private static final int MIN_IDLE_CUT_COUNT = 8;
-
     private final EventLoop loop;
-    private final ClusterView cluster;
     private final StateCache cache;
     private final StreamPublisher publisher;
     private final CutAgeTimer projectionTimer;
     private final long dirtyBudgetBytes;
     private final Set<Stage> stages = new LinkedHashSet<>();
-    private final Set<Stage> activeStages = new LinkedHashSet<>();
-    private final Map<Set<ProgressSource>, IdleGroup> idleGroups = new LinkedHashMap<>();
+    private final StageProgress progress;
     private final Set<IdleGroup> wokenGroups = new LinkedHashSet<>();
     private final SequencedSet<Stage> backloggedStages = new LinkedHashSet<>();
     private final Set<Stage> wokenStages = new LinkedHashSet<>();
@@ -68,7 +59,7 @@ public final class StageScheduler {
             CutAgeTimer projectionTimer,
             long dirtyBudgetBytes) {
         this.loop = loop;
-        this.cluster = cluster;
+        progress = new StageProgress(this, cluster, publisher);
         this.cache = cache;
         this.publisher = publisher;
         this.projectionTimer = projectionTimer;
@@ -85,7 +76,7 @@ public final class StageScheduler {
     /** Like {@link #wake()}, for an input of one stage. */
     public void wake(Stage stage) {
         if (stages.contains(stage)) {
-            activate(stage);
+            progress.activateStage(stage);
             wokenStages.add(stage);
             scheduleRound();
         }
@@ -141,13 +132,12 @@ public final class StageScheduler {
 
     void add(Stage stage) {
         stages.add(stage);
-        activeStages.add(stage);
+        progress.addStage(stage);
         wake(stage);
     }
 
     void remove(Stage stage) {
-        activate(stage);
-        activeStages.remove(stage);
+        progress.removeStage(stage);
         wokenStages.remove(stage);
         backloggedStages.remove(stage);
         if (stages.remove(stage)) {
@@ -166,11 +156,14 @@ public final class StageScheduler {
         }
         boolean runsAll = areAllStagesWoken;
         areAllStagesWoken = false;
-        List<IdleGroup> runnableGroups = List.copyOf(runsAll ? idleGroups.values() : wokenGroups);
+        List<IdleGroup> runnableGroups = List.copyOf(runsAll ? progress.idleGroups() : wokenGroups);
         wokenGroups.clear();
         isRoundScheduled = false;
         runnableGroups.forEach(IdleGroup::advance);
-        List<Stage> runnableStages = List.copyOf(runsAll ? activeStages : wokenStages);
+        if (runsAll) {
+            progress.activeStages().forEach(this::wakeUnlessAwaitingStream);
+        }
+        List<Stage> runnableStages = List.copyOf(wokenStages);
         wokenStages.clear();
         long completedCut = 0;
         for (Stage stage : runnableStages) {
@@ -181,6 +174,12 @@ public final class StageScheduler {
         }
         finishRound(0);
         projectionTimer.advanceTo(completedCut);
+    }
+
+    private void wakeUnlessAwaitingStream(Stage stage) {
+        if (!stage.awaitsStream()) {
+            wokenStages.add(stage);
+        }
     }
 
     private void runBackloggedStage(long dueNanos) {
@@ -209,37 +208,11 @@ public final class StageScheduler {
         openStepCount += (stage.isInStep() ? 1 : 0) - (wasInStep ? 1 : 0);
         if (outcome == Stage.Outcome.YIELDED) {
             backloggedStages.add(stage);
-        } else if (stage.completedCut() > startCut && stage.countIdleCuts() >= MIN_IDLE_CUT_COUNT) {
-            tryDeactivate(stage);
-        }
-    }
-
-    private void tryDeactivate(Stage stage) {
-        Set<ProgressSource> sources = new LinkedHashSet<>();
-        LongSet storageIds = new LongOpenHashSet();
-        if (wokenStages.contains(stage)
-                || stage.hasMergedCutsAhead(cluster.metadata())
-                || !stage.collectSources(sources, storageIds)) {
-            return;
-        }
-        IdleGroup group = idleGroups.computeIfAbsent(
-                sources, _ -> new IdleGroup(this, cluster, sources, publisher.createWatermark(stage.completedCut())));
-        if (group.watermark().getCut() == stage.completedCut()) {
-            group.addStage(stage, storageIds);
-            stage.joinIdleGroup(group);
-            activeStages.remove(stage);
-        }
-    }
-
-    private void activate(Stage stage) {
-        IdleGroup group = stage.idleGroup();
-        if (group != null) {
-            // The stage attaches to the shards' reader before the group may close it.
-            stage.leaveIdleGroup();
-            activeStages.add(stage);
-            if (group.removeStage(stage)) {
-                idleGroups.remove(group.sources());
+            if (wasInStep && stage.completedCut() == startCut && stage.sharesWatermark()) {
+                progress.evictMember(stage);
             }
+        } else if (stage.completedCut() > startCut && !wokenStages.contains(stage)) {
+            progress.onCaughtUp(stage);
         }
     }
 
@@ -264,6 +237,7 @@ public final class StageScheduler {
     }
 
     private void finishRound(long pauseNanos) {
+        progress.advanceWatermarks();
         sendFramesIfDue();
         cache.evictExcess();
         if (isBacklogScheduled || backloggedStages.isEmpty()) {

@@ -1,10 +1,7 @@
 package io.lockstep.projector.stage;
 
 import io.lockstep.projector.operator.EncodedChange;
-import io.lockstep.projector.operator.StepContext;
 import io.lockstep.protocol.stream.ChangeReader;
-import io.lockstep.protocol.stream.Subscription;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** Gathers the encoded changes that all projector partitions have for some view partitions, without decoding them. */
@@ -12,8 +9,8 @@ public final class ViewChangeRelay extends ExchangeReceiver {
     private final Consumer<EncodedChange> sink;
     private final EncodedChange change = new EncodedChange();
 
-    public ViewChangeRelay(StepContext context, List<Subscription> subscriptions, Consumer<EncodedChange> sink) {
-        super(context, subscriptions);
+    public ViewChangeRelay(Stage stage, int sourceCount, Subscriber subscriber, Consumer<EncodedChange> sink) {
+        super(stage, sourceCount, subscriber);
         this.sink = sink;
     }
 

@@ -1,5 +1,6 @@
 package io.lockstep.protocol.stream;
 
+import java.util.Collection;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 
 /** What a subscriber knows about the messages of one producer endpoint: their sequence, and their watermarks. */
@@ -23,6 +24,10 @@ final class IncomingLink {
         lastMessageTick = tick;
         return isConsecutive;
     }
+
+    Collection<Watermark> watermarks() {
+ return watermarks.values();
+ }
 
     Watermark getWatermark(long watermarkId) {
         return watermarks.computeIfAbsent(watermarkId, _ -> new Watermark());

@@ -1,5 +1,7 @@
 package io.lockstep.protocol.stream;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.Service;
@@ -44,6 +46,7 @@ public final class StreamSubscriber {
     private final Long2ObjectLinkedOpenHashMap<Subscription> subscriptions = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2LongOpenHashMap lastFrameTicks = new Int2LongOpenHashMap();
     private final Map<Integer, List<StreamMessage.Probe>> unsentProbes = new TreeMap<>();
+    private final Set<Subscription> independentSubscriptions = new LinkedHashSet<>();
     private final Map<Address, IncomingLink> links = new LinkedHashMap<>();
     private final ProducerSelector producers;
     private long queuedBytes;
@@ -124,13 +127,19 @@ public final class StreamSubscriber {
         return tickCount - lastFrameTicks.get(nodeId);
     }
 
+    /** Returns those that follow no watermark. */
+    Set<Subscription> independentSubscriptions() {
+        return independentSubscriptions;
+    }
+
     long register(Subscription subscription) {
+        independentSubscriptions.add(subscription);
         subscriptions.put(++lastSubscriptionId, subscription);
         return lastSubscriptionId;
     }
 
     void unregister(long subscriptionId) {
-        subscriptions.remove(subscriptionId);
+        independentSubscriptions.remove(subscriptions.remove(subscriptionId));
     }
 
     private void onMessage(Address sender, Message message) {
@@ -177,6 +186,21 @@ public final class StreamSubscriber {
         link.advanceWatermarks(progress.watermarks());
     }
 
+    /** Omits the followers of healthy watermarks, of which a node may have tens of thousands. */
+    private List<Subscription> listTickedSubscriptions() {
+        List<Subscription> ticked = new ArrayList<>(independentSubscriptions);
+        links.forEach((producer, link) -> {
+            for (Watermark watermark : link.watermarks()) {
+                long lagCuts = getLatestCut() - watermark.getCut();
+                boolean isHealthy = (watermark.pollProgress() || lagCuts <= 0) && producers.isUsable(producer.nodeId());
+                if (!isHealthy || !Subscription.canSkipTick(tickCount, lagCuts)) {
+                    ticked.addAll(watermark.followers());
+                }
+            }
+        });
+        return ticked;
+    }
+
     private void scheduleTick() {
         if (isTickScheduled || subscriptions.isEmpty()) {
             return;
@@ -185,7 +209,7 @@ public final class StreamSubscriber {
         endpoint.loop().schedule(TICK_NANOS, () -> {
             isTickScheduled = false;
             tickCount++;
-            List.copyOf(subscriptions.values()).forEach(Subscription::onTick);
+            listTickedSubscriptions().forEach(Subscription::onTick);
             unsentProbes.forEach((nodeId, probes) ->
                     endpoint.send(Service.PROJECTOR.addressOn(nodeId), new StreamMessage.Probes(probes)));
             unsentProbes.clear();

@@ -102,22 +102,17 @@ public final class Subscription {
         return position.cut() > cut || (watermark != null && watermark.getCut() >= cut);
     }
 
-    /** Returns the watermark up to which the stream has no changes left, or null if it follows none or has a frame. */
-    public @Nullable Watermark findIdleWatermark() {
-        return frames.isEmpty() ? watermark : null;
-    }
-
     /**
-     * Returns {@link #findIdleWatermark}. If there is one, the listener is not told of its empty cuts. It is told, before
-     * that watermark advances again, of the next frame or that the stream has left the watermark.
+     * If the stream has no frame left and follows a watermark, returns that, and stops telling the listener of empty cuts.
+     * The listener is told, before the watermark advances again, of the next frame or that the stream has left it.
      */
     public @Nullable Watermark park() {
-        Watermark idleWatermark = findIdleWatermark();
-        if (idleWatermark != null) {
-            isParked = true;
-            idleWatermark.removeListener(watermarkListener);
+        if (watermark == null || !frames.isEmpty() || position.cut() > watermark.getCut() + 1) {
+            return null;
         }
-        return idleWatermark;
+        isParked = true;
+        watermark.removeListener(watermarkListener);
+        return watermark;
     }
 
     /** Reverses {@link #park}, as a call of the listener does. */
@@ -175,6 +170,7 @@ public final class Subscription {
         }
         watermark = next;
         next.followers().add(this);
+ subscriber.independentSubscriptions().remove(this);
         next.addListener(watermarkListener);
         notifyOfImpliedFrame();
     }
@@ -185,6 +181,7 @@ public final class Subscription {
         }
         applyWatermark();
         watermark.followers().remove(this);
+ subscriber.independentSubscriptions().add(this);
         watermark.removeListener(watermarkListener);
         watermark = null;
         boolean wasParked = isParked;
@@ -290,6 +287,11 @@ public final class Subscription {
 
     private boolean isWaitingFarBehind(long nextCut) {
         return frames.isEmpty() && nextCut - position.cut() >= MIN_PRODUCER_LAG_CUTS;
+    }
+
+    /** Returns whether {@link #onTick} would do nothing for a follower of a watermark that advances, {@code lagCuts} behind. */
+    static boolean canSkipTick(long tickCount, long lagCuts) {
+        return tickCount % (lagCuts >= MIN_PRODUCER_LAG_CUTS ? BUSY_PROBE_TICKS : PERIODIC_PROBE_TICKS) != 0;
     }
 
     void onTick() {

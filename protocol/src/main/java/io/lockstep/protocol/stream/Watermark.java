@@ -17,6 +17,8 @@ public final class Watermark {
 
     private volatile long cut = Long.MIN_VALUE;
 
+    private long cutAtLastTick = cut;
+
     Watermark() {}
 
     /** Thread-safe. */
@@ -39,6 +41,13 @@ public final class Watermark {
 
     Set<Subscription> followers() {
         return followers;
+    }
+
+    /** Returns whether the cut has changed since the last call. */
+    boolean pollProgress() {
+        boolean hasAdvanced = cut > cutAtLastTick;
+        cutAtLastTick = cut;
+        return hasAdvanced;
     }
 
     void advanceTo(long newCut) {
