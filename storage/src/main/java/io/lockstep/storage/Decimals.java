@@ -64,15 +64,6 @@ public final class Decimals {
         return text.indexOf('E') < 0 ? text : value.toPlainString();
     }
 
-    /** Returns the digits of the unscaled value. */
-    static String formatDigits(BigDecimal value) {
-        if (value.precision() <= MAX_SHORT_LENGTH || value.scale() < 0) {
-            return value.unscaledValue().abs().toString();
-        }
-        String text = format(value).replace(".", "");
-        return text.substring(text.length() - value.precision());
-    }
-
     private static void recordConversion(int digitCount) {
         if (digitCount > MAX_SHORT_LENGTH) {
             WorkMeter.recordWork(estimateWorkUnits(digitCount));

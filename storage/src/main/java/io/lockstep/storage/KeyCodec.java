@@ -87,7 +87,7 @@ public final class KeyCodec {
         }
     }
 
-    /** Like {@link #writeValue}, for the {@link RowCodec} field at {@code offset}. Only decimals and arrays allocate. */
+    /** Like {@link #writeValue}, for the {@link RowCodec} field at {@code offset}. It does not allocate. */
     public static void writeField(ByteWriter output, byte[] row, int offset) {
         if (RowCodec.isLong(row, offset)) {
             writeLong(output, RowCodec.readLong(row, offset));
@@ -122,7 +122,15 @@ public final class KeyCodec {
                 output.writeByte(UUID_TAG);
                 output.writeBytes(row, start, end - start);
             }
-            case NULL, BOOLEAN, LONG, DECIMAL, ARRAY -> writeValue(output, RowCodec.readValue(row, offset));
+            case DECIMAL -> writeDecimal(output, row, start, end);
+            case ARRAY -> {
+                output.writeByte(ARRAY);
+                for (int element = start; element < end; element = RowCodec.skipField(row, element)) {
+                    writeField(output, row, element);
+                }
+                output.writeByte(ARRAY_END);
+            }
+            case NULL, BOOLEAN, LONG -> writeValue(output, RowCodec.readValue(row, offset));
         }
     }
 
@@ -132,7 +140,10 @@ public final class KeyCodec {
             case String text -> writeOtherValue(output, text.getBytes(UTF_8));
             case byte[] bytes -> writeString(output, bytes, 0, bytes.length);
             case Boolean flag -> output.writeByte(flag ? TRUE : FALSE);
-            case BigDecimal decimal -> writeDecimal(output, decimal);
+            case BigDecimal decimal -> {
+byte[] text = Decimals.format(decimal).getBytes(UTF_8);
+writeDecimal(output, text, 0, text.length);
+}
             case Double number -> writeDouble(output, number);
             case UUID uuid -> {
                 output.writeByte(UUID_TAG);
@@ -195,23 +206,36 @@ public final class KeyCodec {
         output.writeByte(TERMINATOR);
     }
 
-    /** Writes the decimal exponent and then the significant digits, both inverted for a negative value. */
-    private static void writeDecimal(ByteWriter output, BigDecimal value) {
-        output.writeByte(DECIMAL_ZERO + value.signum());
-        if (value.signum() == 0) {
+    /** Writes a plain text's decimal exponent and then its significant digits, both inverted for a negative value. */
+    private static void writeDecimal(ByteWriter output, byte[] text, int start, int end) {
+        int digitsStart = start;
+        while (digitsStart < end && text[digitsStart] <= '0') {
+            digitsStart++;
+        }
+        if (digitsStart == end) {
+            output.writeByte(DECIMAL_ZERO);
             return;
         }
-        int start = output.size();
-        byte[] digits = Decimals.formatDigits(value).getBytes(UTF_8);
-        int digitCount = digits.length;
-        while (digits[digitCount - 1] == '0') {
-            digitCount--;
+        int digitsEnd = end;
+        while (text[digitsEnd - 1] <= '0') {
+            digitsEnd--;
         }
-        output.writeInt((digits.length - value.scale()) ^ Integer.MIN_VALUE);
-        output.writeBytes(digits, 0, digitCount);
+        int point = start;
+        while (point < end && text[point] != '.') {
+            point++;
+        }
+        boolean isNegative = text[start] == '-';
+        output.writeByte(DECIMAL_ZERO + (isNegative ? -1 : 1));
+        int payloadStart = output.size();
+        output.writeInt((point - digitsStart + (point < digitsStart ? 1 : 0)) ^ Integer.MIN_VALUE);
+        for (int index = digitsStart; index < digitsEnd; index++) {
+            if (index != point) {
+                output.writeByte(text[index]);
+            }
+        }
         output.writeByte(TERMINATOR);
-        if (value.signum() < 0) {
-            invertFrom(output, start);
+        if (isNegative) {
+            invertFrom(output, payloadStart);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.lockstep.view;
 
+import io.lockstep.view.replica.IdleReplicas;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.CutAgeTimer;
@@ -85,7 +86,7 @@ final class ViewWriter {
         replicaSet = new ReplicaSet(
                 loop,
                 new ReplicaContext(
-                        runtime, cluster, rpc, subscriber, memory, heap, history, this::requestPass, this::requestPass),
+                        runtime, cluster, rpc, subscriber, memory, heap, history, new IdleReplicas(cluster), this::requestPass, this::requestPass),
                 admission,
                 this::requestStep);
         admission.addListener(loop, replicaSet::reconcile);

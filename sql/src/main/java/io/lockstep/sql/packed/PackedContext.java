@@ -1,5 +1,9 @@
 package io.lockstep.sql.packed;
 
+import io.lockstep.runtime.work.WorkMeter;
+import io.lockstep.storage.RowCodec;
+import io.lockstep.storage.FieldType;
+import io.lockstep.storage.Decimals;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.PackedRow;
@@ -11,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * the clock and the other parts of a statement's context.
  */
 public class PackedContext implements EvaluationContext {
+    private static final int MAX_UNMETERED_DECIMAL_BYTES = 256;
     private static final int MIN_CACHED_PARAMETER_BYTES = 256;
 
     private final PackedRow parameters = new PackedRow();
@@ -60,7 +65,11 @@ public class PackedContext implements EvaluationContext {
     }
 
     static @Nullable Object decodeMetered(PackedRow source, int index) {
-        ValueCosts.chargeEncodedRow(source.getFieldLength(index));
+        int length = source.getFieldLength(index);
+        ValueCosts.chargeEncodedRow(length);
+        if (length > MAX_UNMETERED_DECIMAL_BYTES && RowCodec.typeAt(source.array(), source.getFieldOffset(index)) == FieldType.DECIMAL) {
+            WorkMeter.chargeWork(Decimals.estimateWorkUnits(length));
+        }
         return source.decodeField(index);
     }
 }

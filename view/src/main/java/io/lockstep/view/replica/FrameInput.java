@@ -1,5 +1,6 @@
 package io.lockstep.view.replica;
 
+import io.lockstep.protocol.stream.Watermark;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -53,6 +54,15 @@ final class FrameInput {
 
     void followStream(Subscription stream) {
         subscription = stream;
+    }
+
+    /** See {@link Subscription#park}. Returns null if a frame has yet to be applied. */
+    @Nullable Watermark parkStream() {
+        return subscription == null || !frames.isEmpty() || !takenFrames.isEmpty() || subscription.hasReceivedCut(endPosition.cut()) ? null : subscription.park();
+    }
+
+    void unparkStream() {
+        requireNonNull(subscription).unpark();
     }
 
     boolean isFollowingStream() {

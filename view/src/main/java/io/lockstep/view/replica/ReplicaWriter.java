@@ -1,5 +1,7 @@
 package io.lockstep.view.replica;
 
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.protocol.stream.Watermark;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamId;
@@ -31,6 +33,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     /** A smaller backlog is not worth two thread switches. */
     private static final int MIN_BATCH_BYTES = 4 * SLICE_BYTES;
 
+    private static final int MIN_IDLE_TICKS = 2;
     private static final int VACUUM_SLICE_BLOCKS = 128;
     /** The most blocks that a step edits, vacuums or requests, in bytes. */
     private static final int SLICE_QUOTA_BYTES = 2 << 20;
@@ -63,9 +66,13 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     /** Whether the pending changes are the rest of a batch, and so too many for the event loop. */
     private boolean isBatchUnfinished;
 
+    /** Set while {@link IdleReplicas} publishes the cuts, until the next step. */
+    private @Nullable Cancellable idlePublication;
+
     private boolean isVacuumDue;
     private boolean areTablesReleased;
     private int ticksWithoutProgress;
+    private int ticksWithoutChanges;
     private int ticksWithoutRetention;
 
     ReplicaWriter(
@@ -112,6 +119,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     public void onTick() {
         ticksWithoutRetention++;
         ticksWithoutProgress++;
+ ticksWithoutChanges = Math.min(ticksWithoutChanges + 1, MIN_IDLE_TICKS);
         isVacuumDue = true;
     }
 
@@ -142,6 +150,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     /** Does a bounded amount of work, and returns whether more is ready. */
     boolean step(boolean acceptsFrames) {
+ unpark();
         long maxBatchBytes = context.memory().getMaxBatchBytes();
         MemoryPool frameMemory = context.heap().frames;
         if (frameMemory.getAvailableBytes() < frameMemory.getCapacityBytes() / 2) {
@@ -151,11 +160,35 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         input.readAhead(Math.max(maxBatchBytes, MIN_BATCH_BYTES));
         boolean hasMore = !isApplyingBatch() && stepTables(acceptsFrames, maxBatchBytes);
         updateAvailability();
+        if (!hasMore && ticksWithoutChanges == MIN_IDLE_TICKS) {
+            tryPark();
+        }
         return hasMore;
+    }
+
+    private void tryPark() {
+        boolean isIdle = !hasPendingChanges
+                && !isApplyingBatch()
+                && tables.getAvailability() == Availability.CURRENT
+                && nextPosition.equals(new StreamPosition(tables.getPublishedCut() + 1, 0))
+                && !context.cluster().metadata().getMergedCuts(definition.id()).hasSpanAfter(tables.getPublishedCut());
+        Watermark watermark = isIdle ? input.parkStream() : null;
+        if (watermark != null) {
+            idlePublication = context.idleReplicas().followWatermark(watermark, definition.id(), tables);
+        }
+    }
+
+    private void unpark() {
+        if (idlePublication != null) {
+            idlePublication.cancel();
+            idlePublication = null;
+            input.unparkStream();
+        }
     }
 
     /** Stops serving and applying. The memory stays allocated until {@link #tryRelease} succeeds. */
     void close() {
+ unpark();
         tables.setAvailability(Availability.CLOSED);
         checkpointer.close();
         input.close();
@@ -178,6 +211,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     @Override
     public void onFramesAvailable() {
+ unpark();
         context.requestStep().run();
     }
 
@@ -254,6 +288,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
             cutSizeLimit.addFrame(frame);
             checkpointer.addFrame(frame);
             nextPosition = frame.nextPosition();
+ ticksWithoutChanges = frame.payload().length > 0 ? 0 : ticksWithoutChanges;
         }
         if (tables.getAvailability() == Availability.CATCHING_UP) {
             context.history().skipUnreadCuts(tables, findCompleteCut());
