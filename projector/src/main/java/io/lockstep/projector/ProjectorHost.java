@@ -1,7 +1,5 @@
 package io.lockstep.projector;
 
-import io.lockstep.protocol.cluster.ShardLane;
-import java.util.stream.IntStream;
 import io.lockstep.projector.input.ShardInputs;
 import io.lockstep.projector.stage.StageCheckpoint;
 import io.lockstep.projector.stage.StageId;
@@ -10,6 +8,7 @@ import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.cluster.ShardLane;
 import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.protocol.transfer.CheckpointServer;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package io.lockstep.projector;
 
-import io.lockstep.projector.stage.ExchangeReceiver;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -13,6 +12,7 @@ import io.lockstep.projector.input.TableInput;
 import io.lockstep.projector.operator.EncodedChange;
 import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.ValueTooLargeException;
+import io.lockstep.projector.stage.ExchangeReceiver;
 import io.lockstep.projector.stage.RowReceiver;
 import io.lockstep.projector.stage.Stage;
 import io.lockstep.projector.stage.StageCheckpoint;
@@ -168,12 +168,16 @@ final class StageReplica implements OperatorResources {
 
     @Override
     public Operator openExchange(int producerStage) {
-        return context().addInput(new RowReceiver(context(), definition.projectorPartitions(), createSubscriber(producerStage)));
+        return context()
+                .addInput(
+                        new RowReceiver(context(), definition.projectorPartitions(), createSubscriber(producerStage)));
     }
 
     @Override
     public Operator openRelay(int producerStage, Consumer<EncodedChange> sink) {
-        return context().addInput(new ViewChangeRelay(context(), definition.projectorPartitions(), createSubscriber(producerStage), sink));
+        return context()
+                .addInput(new ViewChangeRelay(
+                        context(), definition.projectorPartitions(), createSubscriber(producerStage), sink));
     }
 
     @Override
@@ -218,7 +222,9 @@ final class StageReplica implements OperatorResources {
                         "it has no checkpoint, and its start cut " + startCut.number() + " has expired");
             }
             stage = new Stage(
-id, compiled.depth(), startCut.number(),
+                    id,
+                    compiled.depth(),
+                    startCut.number(),
                     compiled.routing().apply(id.partition()),
                     services.stages(),
                     this::onFailure);

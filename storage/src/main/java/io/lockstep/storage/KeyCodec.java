@@ -141,9 +141,9 @@ public final class KeyCodec {
             case byte[] bytes -> writeString(output, bytes, 0, bytes.length);
             case Boolean flag -> output.writeByte(flag ? TRUE : FALSE);
             case BigDecimal decimal -> {
-byte[] text = Decimals.format(decimal).getBytes(UTF_8);
-writeDecimal(output, text, 0, text.length);
-}
+                byte[] text = Decimals.format(decimal).getBytes(UTF_8);
+                writeDecimal(output, text, 0, text.length);
+            }
             case Double number -> writeDouble(output, number);
             case UUID uuid -> {
                 output.writeByte(UUID_TAG);

@@ -98,7 +98,8 @@ public final class RowCodec {
                 output.writeLong(uuid.getMostSignificantBits());
                 output.writeLong(uuid.getLeastSignificantBits());
             }
-            case BigDecimal decimal when decimal.precision() <= MAX_COMPACT_DIGITS && decimal.scale() >= 0 ->
+            case BigDecimal decimal
+            when decimal.precision() <= MAX_COMPACT_DIGITS && decimal.scale() >= 0 ->
                 writeDecimal(output, decimal.scaleByPowerOfTen(decimal.scale()).longValue(), decimal.scale());
             case BigDecimal decimal ->
                 writePayload(output, DECIMAL, Decimals.format(decimal).getBytes(UTF_8));

@@ -1,6 +1,5 @@
 package io.lockstep.view;
 
-import io.lockstep.view.replica.IdleReplicas;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.CutAgeTimer;
@@ -25,6 +24,7 @@ import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.CacheAllowance;
 import io.lockstep.view.memory.ViewHeap;
 import io.lockstep.view.replica.CutHistory;
+import io.lockstep.view.replica.IdleReplicas;
 import io.lockstep.view.replica.MemoryBudget;
 import io.lockstep.view.replica.ReplicaContext;
 import io.lockstep.view.replica.ReplicaWriter;
@@ -86,7 +86,16 @@ final class ViewWriter {
         replicaSet = new ReplicaSet(
                 loop,
                 new ReplicaContext(
-                        runtime, cluster, rpc, subscriber, memory, heap, history, new IdleReplicas(cluster), this::requestPass, this::requestPass),
+                        runtime,
+                        cluster,
+                        rpc,
+                        subscriber,
+                        memory,
+                        heap,
+                        history,
+                        new IdleReplicas(cluster),
+                        this::requestPass,
+                        this::requestPass),
                 admission,
                 this::requestStep);
         admission.addListener(loop, replicaSet::reconcile);

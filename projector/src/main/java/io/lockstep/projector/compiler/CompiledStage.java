@@ -14,7 +14,7 @@ import java.util.function.IntFunction;
  */
 public record CompiledStage(
         int index,
- int depth,
+        int depth,
         int partitionCount,
         IntFunction<StageOutput.Routing> routing,
         Function<OperatorResources, Operator> factory) {}

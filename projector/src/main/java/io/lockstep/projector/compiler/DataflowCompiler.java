@@ -89,7 +89,11 @@ public final class DataflowCompiler {
         Encoder changes = isChangeFeed ? consolidate(gathered) : gathered;
         List<CompiledStage> stages = new ArrayList<>(builder.finishedStages());
         stages.add(new CompiledStage(
-                StreamId.VIEW_STAGE, builder.computeNextDepth(), getViewStagePartitionCount(), this::routeToViewPartitions, changes::createRoot));
+                StreamId.VIEW_STAGE,
+                builder.computeNextDepth(),
+                getViewStagePartitionCount(),
+                this::routeToViewPartitions,
+                changes::createRoot));
         return stages;
     }
 

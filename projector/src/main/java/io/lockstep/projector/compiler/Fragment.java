@@ -20,12 +20,14 @@ import org.jspecify.annotations.Nullable;
  *     Filters and projections read through it, so selecting and reordering columns copies nothing
  */
 record Fragment(
- int depth,        List<SqlType> types,
+        int depth,
+        List<SqlType> types,
         @Nullable List<Integer> partitionColumns,
         @Nullable List<Expression> selection,
         Function<OperatorResources, Operator> source) {
     Fragment(
- int depth,            List<SqlType> types,
+            int depth,
+            List<SqlType> types,
             @Nullable List<Integer> partitionColumns,
             Function<OperatorResources, Operator> source) {
         this(depth, types, partitionColumns, null, source);

@@ -56,17 +56,24 @@ final class FragmentBuilder {
 
     /** Returns the depth of a stage that reads, directly or not, all finished ones. */
     int computeNextDepth() {
-        return finishedStages.stream().mapToInt(stage -> stage.depth() + 1).max().orElse(0);
+        return finishedStages.stream()
+                .mapToInt(stage -> stage.depth() + 1)
+                .max()
+                .orElse(0);
     }
 
     Fragment createSingleRow() {
-        return new Fragment(0, 
-                List.of(), List.of(), resources -> new SingleRowOperator(resources.context(), ownsEmptyKey(resources)));
+        return new Fragment(
+                0,
+                List.of(),
+                List.of(),
+                resources -> new SingleRowOperator(resources.context(), ownsEmptyKey(resources)));
     }
 
     Fragment filter(Fragment input, Expression predicate) {
         PackedExpression compiled = PackedExpression.compile(input.bindToSource(predicate));
-        return new Fragment(input.depth(), 
+        return new Fragment(
+                input.depth(),
                 input.types(),
                 input.partitionColumns(),
                 input.selection(),
@@ -85,7 +92,8 @@ final class FragmentBuilder {
             return new Fragment(input.depth(), types, partitionColumns, bound, input.source());
         }
         Projection projection = Projection.compile(bound);
-        return new Fragment(input.depth(), 
+        return new Fragment(
+                input.depth(),
                 types,
                 partitionColumns,
                 resources -> MapOperator.createProjection(
@@ -94,7 +102,8 @@ final class FragmentBuilder {
 
     /** Replaces each row by its {@code columns} and then its {@code partition}. */
     Fragment appendPartition(Fragment input, List<Integer> columns, ToIntFunction<PackedRow> partition) {
-        return new Fragment(input.depth(), 
+        return new Fragment(
+                input.depth(),
                 concatenate(Lists.transform(columns, input.types()::get), List.of(SqlType.INTEGER)),
                 findPartitionColumns(input, Lists.transform(columns, input::getColumn)),
                 resources -> MapOperator.createPartitionAppender(
@@ -102,14 +111,16 @@ final class FragmentBuilder {
     }
 
     Fragment pairUpdates(Fragment input, boolean emitsInsertionFirst) {
-        return new Fragment(input.depth(), 
+        return new Fragment(
+                input.depth(),
                 input.types(),
                 input.partitionColumns(),
                 resources -> new UpdatePairingOperator(input.createOperator(resources), emitsInsertionFirst));
     }
 
     Fragment union(List<Fragment> inputs) {
-        return new Fragment(findMaxDepth(inputs), 
+        return new Fragment(
+                findMaxDepth(inputs),
                 inputs.getFirst().types(),
                 null,
                 resources -> new UnionOperator(inputs.stream()
@@ -121,7 +132,8 @@ final class FragmentBuilder {
     Fragment aggregate(Fragment input, int keyCount, List<AggregateCall> calls) {
         Fragment rows = collocate(input, Plans.getOrdinals(keyCount));
         List<SqlType> keyTypes = input.types().subList(0, keyCount);
-        return new Fragment(rows.depth(), 
+        return new Fragment(
+                rows.depth(),
                 concatenate(keyTypes, Lists.transform(calls, AggregateCall::type)),
                 rows.partitionColumns(),
                 resources -> new AggregateOperator(
@@ -135,7 +147,8 @@ final class FragmentBuilder {
 
     Fragment selectTopK(Fragment input, TopKOperator.Window window) {
         Fragment rows = collocate(input, Ints.asList(window.groupColumns()));
-        return new Fragment(rows.depth(), 
+        return new Fragment(
+                rows.depth(),
                 input.types(),
                 rows.partitionColumns(),
                 resources -> new TopKOperator(
@@ -162,7 +175,8 @@ final class FragmentBuilder {
         PackedExpression predicate = residual.equals(Expressions.TRUE)
                 ? null
                 : PackedExpression.compile(Expressions.substituteColumns(residual, selection));
-        return new Fragment(findMaxDepth(List.of(leftRows, rightRows)), 
+        return new Fragment(
+                findMaxDepth(List.of(leftRows, rightRows)),
                 types,
                 kind == Plan.JoinKind.FULL || leftColumns.stream().anyMatch(column -> column >= left.columnCount())
                         ? null
@@ -184,7 +198,8 @@ final class FragmentBuilder {
     }
 
     /** Adds a stage that runs on every partition, and returns its index. */
-    int finishStage(int depth, Function<OperatorResources, Operator> rootFactory, IntFunction<StageOutput.Routing> routing) {
+    int finishStage(
+            int depth, Function<OperatorResources, Operator> rootFactory, IntFunction<StageOutput.Routing> routing) {
         int stageIndex = finishedStages.size() + 1;
         finishedStages.add(new CompiledStage(stageIndex, depth, partitionCount, routing, rootFactory));
         return stageIndex;
@@ -261,8 +276,10 @@ final class FragmentBuilder {
         int[] consumers = IntStream.range(0, partitionCount).toArray();
         ToIntFunction<PackedRow> shard = KeyEncoder.ofColumns(keyColumns).createPartitioner(shardCount);
         ToIntFunction<PackedRow> destination = row -> getPartitionOf(shard.applyAsInt(row));
-        int stageIndex = finishStage(input.depth(), 
-                input::createOperator, partition -> StageOutput.Routing.ofRows(consumers, destination, partition));
+        int stageIndex = finishStage(
+                input.depth(),
+                input::createOperator,
+                partition -> StageOutput.Routing.ofRows(consumers, destination, partition));
         return new Fragment(input.depth() + 1, input.types(), columns, resources -> resources.openExchange(stageIndex));
     }
 

@@ -89,7 +89,8 @@ final class PlanCompiler {
         int shardKey = scan.table().hasPrimaryKey()
                 ? Ints.indexOf(columns, scan.table().getShardKeyColumn())
                 : -1;
-        return new Fragment(0, 
+        return new Fragment(
+                0,
                 scan.types(),
                 shardKey < 0 ? null : List.of(shardKey),
                 Fragment.selectFields(scan.types(), columns),

@@ -29,6 +29,11 @@ final class ChangeList {
         return payloads.length * (Long.BYTES + POSITION_COUNT * Integer.BYTES) + images.length * IMAGE_BYTES;
     }
 
+    /** Returns false for a large list, and for one that is much larger than its last use needed. */
+    boolean isWorthReusing() {
+        return payloads.length <= Math.min(MAX_SHARED_IMAGE_COUNT, 8 * (size + 2));
+    }
+
     void add(RowChangeCursor change) {
         if (size == payloads.length) {
             payloads = Arrays.copyOf(payloads, 2 * size);

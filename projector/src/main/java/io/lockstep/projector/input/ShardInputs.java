@@ -30,7 +30,6 @@ public final class ShardInputs {
     private static final int FULL_WINDOW_READER_COUNT = 4;
 
     private static final int MAX_FREE_LIST_COUNT = 16;
-    private static final int MAX_FREE_LIST_BYTES = 256 << 10;
 
     private final NodeRuntime runtime;
     private final int lane;
@@ -94,7 +93,7 @@ public final class ShardInputs {
     }
 
     void recycleChangeList(ChangeList list) {
-        if (freeChangeLists.size() < MAX_FREE_LIST_COUNT && list.getSizeBytes() <= MAX_FREE_LIST_BYTES) {
+        if (freeChangeLists.size() < MAX_FREE_LIST_COUNT && list.isWorthReusing()) {
             list.clear();
             freeChangeLists.push(list);
         }

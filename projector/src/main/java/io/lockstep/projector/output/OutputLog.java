@@ -60,7 +60,7 @@ public final class OutputLog {
     /** Opens a log whose stored segments cover the cuts from {@code firstRetainedCut} to {@code watermark}. */
     public OutputLog(StateReader store, byte[] prefix, long firstRetainedCut, OutputWatermark watermark) {
         this.watermark = watermark;
- announcedWatermark = watermark;
+        announcedWatermark = watermark;
         this.store = store;
         this.prefix = prefix;
         this.firstRetainedCut = firstRetainedCut;
@@ -99,7 +99,7 @@ public final class OutputLog {
     }
 
     public void announceWith(OutputWatermark next) {
- announcedWatermark = next;
+        announcedWatermark = next;
         onChanged.run();
     }
 
@@ -150,11 +150,12 @@ public final class OutputLog {
     }
 
     OutputWatermark announcedWatermark() {
- return announcedWatermark;
+        return announcedWatermark;
     }
 
     StreamPosition getEndPosition() {
-        return new StreamPosition(Math.max(watermark.getCut(), announcedWatermark.getCut()) + 1, framesEndPosition.part());
+        return new StreamPosition(
+                Math.max(watermark.getCut(), announcedWatermark.getCut()) + 1, framesEndPosition.part());
     }
 
     long firstRetainedCut() {

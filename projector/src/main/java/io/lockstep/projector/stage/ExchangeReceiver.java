@@ -1,20 +1,22 @@
 package io.lockstep.projector.stage;
 
-import org.jspecify.annotations.Nullable;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
-import io.lockstep.protocol.stream.Watermark;
+import io.lockstep.projector.operator.Operator;
+import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.stream.Subscription;
+import io.lockstep.protocol.stream.Watermark;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
-import com.google.common.collect.LinkedHashMultiset;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.stream.IntStream;
-import io.lockstep.protocol.stream.ChangeReader;
-import io.lockstep.protocol.stream.Subscription;
-import java.util.Set;
 import java.util.List;
-import io.lockstep.projector.operator.Operator;
-import static com.google.common.base.Preconditions.checkState;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Merges the streams that all partitions of an earlier stage send to this partition, in partition order. Streams without
  * frames are parked, so a step visits only their few watermarks.

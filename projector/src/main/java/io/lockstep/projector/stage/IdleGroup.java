@@ -43,7 +43,7 @@ final class IdleGroup implements SharedWatermark.Member {
         this.scheduler = scheduler;
         this.cluster = cluster;
         this.key = key;
- this.completedCut = completedCut;
+        this.completedCut = completedCut;
         this.watermark = watermark;
         readers = key.sources().stream()
                 .map(source -> source.openReader(completedCut + 1, () -> scheduler.wake(this)))
@@ -119,7 +119,7 @@ final class IdleGroup implements SharedWatermark.Member {
             }
         }
         watermark.onMemberAdvanced(cut - 1, cut);
- completedCut = cut;
+        completedCut = cut;
         return true;
     }
 

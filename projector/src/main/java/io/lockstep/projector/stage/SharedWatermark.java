@@ -1,12 +1,14 @@
 package io.lockstep.projector.stage;
 
-import java.util.LinkedHashSet;
-import io.lockstep.projector.output.OutputWatermark;
-import java.util.Set;
-import java.util.function.Consumer;
-import io.lockstep.runtime.EventLoop;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lockstep.projector.output.OutputWatermark;
+import io.lockstep.runtime.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
 /**
  * The watermark of all stages of an event loop that have the same exchange depth and keep up: the lowest cut that they have
  * completed. So a link carries one watermark per depth, however many dataflows and partitions it serves. A member that
@@ -83,7 +85,10 @@ final class SharedWatermark {
     private void evictMembersBefore(long requiredCut) {
         isCheckScheduled = false;
         if (watermark.getCut() < requiredCut) {
-            members.stream().filter(member -> member.completedCut() < requiredCut).toList().forEach(evictor);
+            members.stream()
+                    .filter(member -> member.completedCut() < requiredCut)
+                    .toList()
+                    .forEach(evictor);
         }
         advance();
     }

@@ -98,7 +98,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
             StageServices services,
             Consumer<Throwable> onFailure) {
         this.id = id;
- this.depth = depth;
+        this.depth = depth;
         this.startCut = startCut;
         this.services = services;
         this.onFailure = onFailure;
@@ -108,13 +108,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         lastActiveCut = completedCut;
         state = new StageState(services.cache(), id.toStatePrefix(), stored != null);
         output = new StageOutput(id, routing, checkpoint, state, services, onFailure);
-        checkpointer = new Checkpointer(
-                id,
-                checkpoint,
-                state,
-                output,
-                services,
-                this::wake);
+        checkpointer = new Checkpointer(id, checkpoint, state, output, services, this::wake);
     }
 
     public StageState state() {
@@ -242,11 +236,8 @@ public final class Stage implements StepContext, SharedWatermark.Member {
 
     @Override
     public <T> void startComputation(Supplier<T> work, Consumer<T> onSuccess, Consumer<SqlException> onError) {
-        computation = Computation.start(
-                services.scheduler().getLoop(),
-                work,
-                onSuccess.andThen(_ -> wake()),
-                failure -> {
+        computation =
+                Computation.start(services.scheduler().getLoop(), work, onSuccess.andThen(_ -> wake()), failure -> {
                     if (failure instanceof SqlException error) {
                         onError.accept(error);
                     } else {
@@ -301,7 +292,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     }
 
     boolean hasMergedCutsAhead(ClusterMetadata metadata) {
-return metadata.getMergedCuts(id.dataflowId()).hasSpanAfter(completedCut());
+        return metadata.getMergedCuts(id.dataflowId()).hasSpanAfter(completedCut());
     }
 
     /** See {@link StageInput#collectSources}. */
@@ -328,7 +319,7 @@ return metadata.getMergedCuts(id.dataflowId()).hasSpanAfter(completedCut());
     /** Runs steps up to the latest cut. A failure stops only this stage, because its state can be recomputed. */
     Outcome runSlice() {
         workCount = 0;
- awaitsStream = false;
+        awaitsStream = false;
         isSliceOver = false;
         meter = WorkMeter.getCurrent();
         sliceEndUnits = meter.getTotalUnits() + WorkMeter.BUDGET_UNITS;
@@ -380,8 +371,8 @@ return metadata.getMergedCuts(id.dataflowId()).hasSpanAfter(completedCut());
             isInStep = false;
             stepRunningNanos = 0;
             if (sharedWatermark != null) {
- sharedWatermark.onMemberAdvanced(completedCut, stepCut);
- }
+                sharedWatermark.onMemberAdvanced(completedCut, stepCut);
+            }
             completedCut = stepCut;
             output.completeCuts(stepCut);
         }

@@ -1,6 +1,5 @@
 package io.lockstep.projector.stage;
 
-import org.jspecify.annotations.Nullable;
 import io.lockstep.projector.operator.EncodedChange;
 import io.lockstep.projector.operator.ValueTooLargeException;
 import io.lockstep.projector.output.OutputLog;
@@ -20,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Routes the changes of a stage to the output logs of its consumer partitions. */
 public final class StageOutput {

@@ -1,18 +1,19 @@
 package io.lockstep.projector.stage;
 
-import com.google.common.collect.Multiset;
-import java.util.Collection;
-import java.util.Map;
-import io.lockstep.protocol.cluster.ClusterView;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import com.google.common.collect.HashMultiset;
-import java.util.List;
-import java.util.Set;
-import it.unimi.dsi.fastutil.longs.LongArraySet;
-import java.util.LinkedHashMap;
+import com.google.common.collect.Multiset;
 import io.lockstep.projector.output.StreamPublisher;
+import io.lockstep.protocol.cluster.ClusterView;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
 /**
  * Makes a cut cheap for the stages of one event loop. Those that keep up announce their progress with a
  * {@link SharedWatermark}, and those that also have no input advance with an {@link IdleGroup}.
@@ -52,7 +53,8 @@ final class StageProgress {
     void addStage(Stage stage) {
         activeStages.add(stage);
         while (watermarksByDepth.size() <= stage.depth()) {
-            watermarksByDepth.add(new SharedWatermark(scheduler.getLoop(), publisher.createWatermark(0), this::evictMember));
+            watermarksByDepth.add(
+                    new SharedWatermark(scheduler.getLoop(), publisher.createWatermark(0), this::evictMember));
         }
     }
 

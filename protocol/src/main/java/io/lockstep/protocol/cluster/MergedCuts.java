@@ -32,8 +32,8 @@ public record MergedCuts(List<Span> spans) {
 
     /** Returns whether a span contains a cut after {@code cut}. */
     public boolean hasSpanAfter(long cut) {
- return !spans.isEmpty() && spans.getLast().lastCut() > cut;
- }
+        return !spans.isEmpty() && spans.getLast().lastCut() > cut;
+    }
 
     /** Returns the first cut from {@code cut} on that is not skipped, or {@link #OPEN}. */
     public long roundUp(long cut) {

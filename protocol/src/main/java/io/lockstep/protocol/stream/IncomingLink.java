@@ -1,7 +1,7 @@
 package io.lockstep.protocol.stream;
 
-import java.util.Collection;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Collection;
 
 /** What a subscriber knows about the messages of one producer endpoint: their sequence, and their watermarks. */
 final class IncomingLink {
@@ -26,8 +26,8 @@ final class IncomingLink {
     }
 
     Collection<Watermark> watermarks() {
- return watermarks.values();
- }
+        return watermarks.values();
+    }
 
     Watermark getWatermark(long watermarkId) {
         return watermarks.computeIfAbsent(watermarkId, _ -> new Watermark());

@@ -170,7 +170,7 @@ public final class Subscription {
         }
         watermark = next;
         next.followers().add(this);
- subscriber.independentSubscriptions().remove(this);
+        subscriber.independentSubscriptions().remove(this);
         next.addListener(watermarkListener);
         notifyOfImpliedFrame();
     }
@@ -181,7 +181,7 @@ public final class Subscription {
         }
         applyWatermark();
         watermark.followers().remove(this);
- subscriber.independentSubscriptions().add(this);
+        subscriber.independentSubscriptions().add(this);
         watermark.removeListener(watermarkListener);
         watermark = null;
         boolean wasParked = isParked;

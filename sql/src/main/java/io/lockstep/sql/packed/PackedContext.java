@@ -1,12 +1,12 @@
 package io.lockstep.sql.packed;
 
 import io.lockstep.runtime.work.WorkMeter;
-import io.lockstep.storage.RowCodec;
-import io.lockstep.storage.FieldType;
-import io.lockstep.storage.Decimals;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.type.ValueCosts;
+import io.lockstep.storage.Decimals;
+import io.lockstep.storage.FieldType;
 import io.lockstep.storage.PackedRow;
+import io.lockstep.storage.RowCodec;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +67,8 @@ public class PackedContext implements EvaluationContext {
     static @Nullable Object decodeMetered(PackedRow source, int index) {
         int length = source.getFieldLength(index);
         ValueCosts.chargeEncodedRow(length);
-        if (length > MAX_UNMETERED_DECIMAL_BYTES && RowCodec.typeAt(source.array(), source.getFieldOffset(index)) == FieldType.DECIMAL) {
+        if (length > MAX_UNMETERED_DECIMAL_BYTES
+                && RowCodec.typeAt(source.array(), source.getFieldOffset(index)) == FieldType.DECIMAL) {
             WorkMeter.chargeWork(Decimals.estimateWorkUnits(length));
         }
         return source.decodeField(index);

@@ -1,11 +1,13 @@
 package io.lockstep.testing.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lockstep.protocol.cluster.ClusterSettings;
-import java.time.Duration;
 import io.lockstep.simulation.Simulation;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** A view without changes takes no step for a cut, either in its projector or in its replicas. */
 class IdleViewSimulationTest {
     private final Simulation simulation = new Simulation(1);
@@ -26,7 +28,8 @@ class IdleViewSimulationTest {
             }
             execute(client, "INSERT INTO items VALUES (" + id + ")");
 
-            assertThat(execute(client, "SELECT count(*) FROM item_copies WHERE id = " + id).results())
+            assertThat(execute(client, "SELECT count(*) FROM item_copies WHERE id = " + id)
+                            .results())
                     .containsExactly(List.of("1"));
         }
     }

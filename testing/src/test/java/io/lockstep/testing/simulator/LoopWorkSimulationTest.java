@@ -41,9 +41,9 @@ class LoopWorkSimulationTest {
     @ValueSource(
             strings = {
                 "SELECT id, body, amount FROM wide",
-"SELECT id, amount + 1 AS next FROM wide",
-"SELECT parent, sum(amount), avg(amount), count(body) FROM wide GROUP BY parent",
-"SELECT parent, max(amount), count(DISTINCT amount) FROM wide GROUP BY parent",
+                "SELECT id, amount + 1 AS next FROM wide",
+                "SELECT parent, sum(amount), avg(amount), count(body) FROM wide GROUP BY parent",
+                "SELECT parent, max(amount), count(DISTINCT amount) FROM wide GROUP BY parent",
                 "SELECT a.id, b.body, b.amount FROM wide a FULL JOIN wide b ON a.parent = b.parent AND a.id <> b.id"
             })
     void viewIsBuiltMaintainedAndAudited(String query) {

@@ -1,12 +1,12 @@
 package io.lockstep.view.replica;
 
-import io.lockstep.protocol.stream.Watermark;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.protocol.stream.Subscription;
+import io.lockstep.protocol.stream.Watermark;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.view.durability.FrameLog;
@@ -57,8 +57,14 @@ final class FrameInput {
     }
 
     /** See {@link Subscription#park}. Returns null if a frame has yet to be applied. */
-    @Nullable Watermark parkStream() {
-        return subscription == null || !frames.isEmpty() || !takenFrames.isEmpty() || subscription.hasReceivedCut(endPosition.cut()) ? null : subscription.park();
+    @Nullable
+    Watermark parkStream() {
+        return subscription == null
+                        || !frames.isEmpty()
+                        || !takenFrames.isEmpty()
+                        || subscription.hasReceivedCut(endPosition.cut())
+                ? null
+                : subscription.park();
     }
 
     void unparkStream() {

@@ -1,15 +1,16 @@
 package io.lockstep.view.replica;
 
-import io.lockstep.view.table.IndexTables;
-import java.util.Map;
-import java.util.List;
-import io.lockstep.protocol.cluster.ClusterView;
-import io.lockstep.runtime.Cancellable;
-import java.util.LinkedHashMap;
-import io.lockstep.protocol.stream.Watermark;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
 import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.stream.Watermark;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.view.table.IndexTables;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** Publishes the empty cuts of the replicas whose streams are parked at a watermark, so that they need no step for a cut. */
 public final class IdleReplicas {
     private final ClusterView cluster;
@@ -55,7 +56,8 @@ public final class IdleReplicas {
             if (metadata != checkedMetadata) {
                 checkedMetadata = metadata;
                 followers = dataflowIds.entrySet().stream()
-                        .filter(member -> !metadata.getMergedCuts(member.getValue()).hasSpanAfter(member.getKey().getPublishedCut()))
+                        .filter(member -> !metadata.getMergedCuts(member.getValue())
+                                .hasSpanAfter(member.getKey().getPublishedCut()))
                         .map(Map.Entry::getKey)
                         .toList();
             }

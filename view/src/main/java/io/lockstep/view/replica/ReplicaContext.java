@@ -25,11 +25,12 @@ public record ReplicaContext(
         MemoryBudget memory,
         ViewHeap heap,
         CutHistory history,
- IdleReplicas idleReplicas,
+        IdleReplicas idleReplicas,
         Runnable requestStep,
         Runnable requestPass) {
     public ReplicaContext withRequestStep(Runnable value) {
-        return new ReplicaContext(runtime, cluster, rpc, subscriber, memory, heap, history, idleReplicas, value, requestPass);
+        return new ReplicaContext(
+                runtime, cluster, rpc, subscriber, memory, heap, history, idleReplicas, value, requestPass);
     }
 
     EventLoop loop() {

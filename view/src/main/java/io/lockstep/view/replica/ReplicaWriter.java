@@ -1,12 +1,12 @@
 package io.lockstep.view.replica;
 
-import io.lockstep.runtime.Cancellable;
-import io.lockstep.protocol.stream.Watermark;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.protocol.stream.StreamSubscriber;
+import io.lockstep.protocol.stream.Watermark;
+import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.view.durability.Checkpoint;
 import io.lockstep.view.durability.Checkpointer;
@@ -119,7 +119,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     public void onTick() {
         ticksWithoutRetention++;
         ticksWithoutProgress++;
- ticksWithoutChanges = Math.min(ticksWithoutChanges + 1, MIN_IDLE_TICKS);
+        ticksWithoutChanges = Math.min(ticksWithoutChanges + 1, MIN_IDLE_TICKS);
         isVacuumDue = true;
     }
 
@@ -150,7 +150,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     /** Does a bounded amount of work, and returns whether more is ready. */
     boolean step(boolean acceptsFrames) {
- unpark();
+        unpark();
         long maxBatchBytes = context.memory().getMaxBatchBytes();
         MemoryPool frameMemory = context.heap().frames;
         if (frameMemory.getAvailableBytes() < frameMemory.getCapacityBytes() / 2) {
@@ -188,7 +188,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     /** Stops serving and applying. The memory stays allocated until {@link #tryRelease} succeeds. */
     void close() {
- unpark();
+        unpark();
         tables.setAvailability(Availability.CLOSED);
         checkpointer.close();
         input.close();
@@ -211,7 +211,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     @Override
     public void onFramesAvailable() {
- unpark();
+        unpark();
         context.requestStep().run();
     }
 
@@ -288,7 +288,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
             cutSizeLimit.addFrame(frame);
             checkpointer.addFrame(frame);
             nextPosition = frame.nextPosition();
- ticksWithoutChanges = frame.payload().length > 0 ? 0 : ticksWithoutChanges;
+            ticksWithoutChanges = frame.payload().length > 0 ? 0 : ticksWithoutChanges;
         }
         if (tables.getAvailability() == Availability.CATCHING_UP) {
             context.history().skipUnreadCuts(tables, findCompleteCut());
