@@ -42,7 +42,7 @@ public final class CutChain {
     }
 
     public @Nullable Cut findCut(long number) {
-        return Iterables.getFirst(listCuts(number, 1), null);
+        return Iterables.get(findBlock(number), Math.floorMod(number, BLOCK_CUT_COUNT), null);
     }
 
     /** Returns up to {@code maxCount} cuts from {@code firstNumber}; none if that cut is expired or in the future. */

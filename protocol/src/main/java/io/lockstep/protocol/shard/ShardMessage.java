@@ -153,9 +153,8 @@ public sealed interface ShardMessage extends Message {
             long cutIndex) {}
 
     /**
-     * What one loop iteration wrote to the {@link StreamRangeWriter} of one subscriber.
-     * Each payload is an array of its own, so that
-     * a buffered entry retains no memory beyond what its subscription counts.
+     * What one loop iteration wrote to the {@link StreamRangeWriter} of one subscriber. Each payload is an array of its
+     * own, so that a buffered entry retains no memory beyond what its subscription counts.
      */
     record StreamRanges(byte[] headers, List<byte[]> payloads) implements ShardMessage, BulkMessage {}
 }

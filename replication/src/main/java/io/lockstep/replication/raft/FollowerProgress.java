@@ -189,10 +189,8 @@ final class FollowerProgress implements EntryChannel.Callback {
                 || reading
                 || inFlightBytes > 0
                 || !isResponsive()
-                || log.getTerm(nextIndex - 1) != state.term()) {
-            return false;
-        }
-        if (!channel.trySend(state.groupId, log, nextIndex, this)) {
+                || log.getTerm(nextIndex - 1) != state.term()
+                || !channel.trySend(state.groupId, log, nextIndex, this)) {
             return false;
         }
         bytesWithoutCommitIndex += log.getEntryBytes(nextIndex);

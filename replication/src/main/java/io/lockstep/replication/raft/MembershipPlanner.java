@@ -29,6 +29,9 @@ final class MembershipPlanner {
     Membership planNextMembership() {
         Membership current = state.latestMembership();
         List<Integer> voters = state.voters();
+        if (current.isStable() && current.voters().equals(targetVoters)) {
+            return current;
+        }
         List<Integer> learners = targetVoters.isEmpty() ? current.learners() : subtract(targetVoters, voters);
         Membership sameQuorum = new Membership(voters, learners, List.of());
         if (targetVoters.isEmpty() || !sameQuorum.equals(current)) {

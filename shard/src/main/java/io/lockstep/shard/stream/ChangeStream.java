@@ -65,7 +65,7 @@ public final class ChangeStream {
     /** Serves the most advanced subscribers first. Those at the same index share one copy of each payload. */
     public void sendCommitted() {
         long commitIndex = group.commitIndex();
-        EntryView entry = new EntryView();
+        EntryView entry = outbox.entryView();
         long byteCount = 0;
         Subscriber first;
         while ((first = findMostAdvancedSubscriber(commitIndex)) != null) {
@@ -80,6 +80,7 @@ public final class ChangeStream {
                 first.beginRange().endBlocked(entryBytes);
             } else if (group.tryViewEntry(index, entry)) {
                 byte[] payload = entry.toPayload();
+                entry.clearPayload();
                 for (Subscriber subscriber : subscribers) {
                     if (subscriber.sentIndex + 1 == index
                             && subscriber.canSend()

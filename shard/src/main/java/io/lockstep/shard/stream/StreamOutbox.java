@@ -1,6 +1,7 @@
 package io.lockstep.shard.stream;
 
 import io.lockstep.protocol.shard.StreamRangeWriter;
+import io.lockstep.replication.EntryView;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.async.CoalescingTask;
@@ -17,6 +18,7 @@ public final class StreamOutbox {
     private final CoalescingTask flushTask;
     private final Map<Address, Link> links = new HashMap<>();
     private final List<Link> unflushedLinks = new ArrayList<>();
+    private final EntryView entryView = new EntryView();
 
     public StreamOutbox(Endpoint endpoint) {
         this.endpoint = endpoint;
@@ -28,6 +30,11 @@ public final class StreamOutbox {
         Link link = links.computeIfAbsent(subscriber, Link::new);
         link.referenceCount++;
         return link;
+    }
+
+    /** Returns a view that all streams of the lane reuse. */
+    EntryView entryView() {
+        return entryView;
     }
 
     public void flush() {
