@@ -77,10 +77,10 @@ final class PublishedReplicas implements ReadableReplicas {
     /** Caches the blocks that readers have offered, as far as the memory allows. */
     void installOfferedBlocks(MemoryBudget memory) {
         for (Collection<LoadedBlock> blocks = offeredBlocks.poll(); blocks != null; blocks = offeredBlocks.poll()) {
-            if (!memory.isExhausted()) {
-                blocks.stream()
-                        .filter(block -> !block.source().table().isWriterOffLoop())
-                        .forEach(LoadedBlock::install);
+            for (LoadedBlock block : blocks) {
+                if (!memory.isExhausted() && !block.source().table().isWriterOffLoop()) {
+                    block.install();
+                }
             }
             offeredMemory.release(getHeapBytes(blocks));
         }

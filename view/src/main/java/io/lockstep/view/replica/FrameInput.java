@@ -21,7 +21,7 @@ final class FrameInput {
     /** A batch keeps a version for each of its cuts, so many cuts make the changes of a hot key expensive. */
     private static final int MAX_BATCH_FRAMES = 256;
 
-    /** A frame's changes take about twice its size as objects, while they are sorted and applied. */
+    /** A frame's changes take about twice its size in the queues of the tables. */
     private static final int HEAP_BYTES_PER_FRAME_BYTE = 3;
 
     private static final int LOG_READ_BYTES = 512 << 10;

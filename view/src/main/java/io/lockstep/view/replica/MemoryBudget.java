@@ -29,8 +29,8 @@ public final class MemoryBudget {
     private static final int MAX_EVICTION_ROUNDS = 16;
     /** Visiting this many blocks takes about a millisecond. */
     private static final int MAX_URGENT_EVICTION_VISITS = 32 << 10;
-    /** A lookup bucket is about an eighth of a chunk, but costs as much to load again. */
-    private static final double BUCKET_CLOCK_SPEED = 0.125;
+    /** A lookup bucket is about a sixteenth of a chunk, but costs as much to load again. */
+    private static final double BUCKET_CLOCK_SPEED = 0.0625;
 
     private final long budgetBytes;
     private final Arena arena;

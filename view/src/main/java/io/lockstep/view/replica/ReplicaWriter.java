@@ -23,8 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a replica from one checkpoint: it replays the frame log, then follows the stream, and publishes each complete cut.
- * It applies a few frames on the event loop, and a backlog on another thread, so that replicas catch up in parallel and
- * in large, sorted batches. See journal/bulk-load.md.
+ * It applies a few frames on the event loop, and a backlog on another thread, so that replicas catch up in parallel. See journal/bulk-load.md.
  */
 public final class ReplicaWriter implements StreamSubscriber.Listener {
     /** One step applies about this much, so that other work on the event loop waits about a millisecond. */
@@ -309,7 +308,13 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     /** Runs off the event loop. Returns false if it has stopped early, because the memory is exhausted. */
     private boolean applyBatch(List<Frame> frames) {
         BooleanSupplier hasMemory = () -> !context.memory().isExhausted();
-        frames.forEach(tables::addFrame);
+        boolean isComplete = true;
+        for (Frame frame : frames) {
+            tables.addFrame(frame);
+            // One frame at a time keeps the queued changes in the processor's cache.
+            isComplete =
+                    isComplete && hasMemory.getAsBoolean() && tables.applyPendingChanges(SLICE_QUOTA_BYTES, hasMemory);
+        }
         // The first attempt may only request blocks, so the second runs in any case.
         for (int attempt = 1; !tables.applyPendingChanges(SLICE_QUOTA_BYTES, hasMemory); attempt++) {
             if (attempt > 1 && !hasMemory.getAsBoolean()) {

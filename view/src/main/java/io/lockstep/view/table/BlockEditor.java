@@ -15,14 +15,18 @@ import io.lockstep.view.memory.Prefetcher;
 final class BlockEditor {
 
     /** A search copies this much of a large block first, because most changes are near the front. */
-    private static final int FIRST_COPY_BYTES = 256;
+    private static final int FIRST_COPY_BYTES = 96;
 
+    private static final int COPY_GROWTH_FACTOR = 5;
     private static final int MAX_SINGLE_COPY_BYTES = 768;
 
     /** A typical edit touches this much of the gap before the entries. */
     private static final int PREFETCHED_GAP_BYTES = 56;
 
-    private static final int PREFETCHED_ENTRY_LINES = 6;
+    /** An insertion is usually at the front, whereas a replaced entry has to be searched. */
+    private static final int INSERTION_LINE_COUNT = 3;
+
+    private static final int REPLACEMENT_LINE_COUNT = 5;
 
     private static final int MAX_UNDO_RESERVE_BYTES = 256;
 
@@ -40,6 +44,7 @@ final class BlockEditor {
     private int id;
     private long block;
     private int length;
+    private int undoStart;
     private int gapStart;
     private int entryBytes;
     private int editStart;
@@ -56,7 +61,7 @@ final class BlockEditor {
         prefetcher.addLines(
                 block,
                 Arena.getLength(block) - BlockFormat.getEntryBytes(block) - PREFETCHED_GAP_BYTES,
-                PREFETCHED_ENTRY_LINES);
+                needsUndoRecord ? REPLACEMENT_LINE_COUNT : INSERTION_LINE_COUNT);
         if (needsUndoRecord) {
             prefetcher.addLines(block, BlockFormat.getGapStart(block), 2);
         }
@@ -68,29 +73,32 @@ final class BlockEditor {
         id = blockId;
         block = handle;
         length = Arena.getLength(handle);
+        undoStart = BlockFormat.getUndoStart(handle);
         gapStart = BlockFormat.getGapStart(handle);
         entryBytes = BlockFormat.getEntryBytes(handle);
         wasCopied = false;
         checkState(
-                gapStart >= BlockFormat.HEADER_BYTES && entryBytes >= 0 && entryBytes <= length - gapStart,
+                gapStart >= undoStart && entryBytes >= 0 && entryBytes <= length - gapStart,
                 "the header of block %s is damaged",
                 blockId);
     }
 
     /** Finds the position of {@code key} in a chunk, and returns whether {@link #entry} has that entry key. */
     boolean seek(SearchKey key) {
-        boolean isFound = false;
-        boolean isDecided = false;
-        if (entryBytes > MAX_SINGLE_COPY_BYTES) {
-            copyEntries(FIRST_COPY_BYTES);
+        int resumeOffset = 0;
+        for (int byteCount = FIRST_COPY_BYTES;
+                byteCount < MAX_SINGLE_COPY_BYTES && entryBytes > MAX_SINGLE_COPY_BYTES;
+                byteCount *= COPY_GROWTH_FACTOR) {
+            copyEntries(resumeOffset, byteCount);
             entry.limit -= EntryCursor.MAX_HEADER_BYTES;
-            isFound = entry.seek(key);
-            isDecided = entry.entryStart < entry.limit && entry.entryEnd <= FIRST_COPY_BYTES;
+            boolean isFound = entry.seek(key);
+            if (entry.entryStart < entry.limit && entry.entryEnd <= byteCount) {
+                return setEditedRange(entry.entryStart, isFound);
+            }
+            resumeOffset = entry.entryStart <= byteCount ? entry.entryStart : 0;
         }
-        if (!isDecided) {
-            copyEntries(entryBytes);
-            isFound = entry.seek(key);
-        }
+        copyEntries(resumeOffset, entryBytes);
+        boolean isFound = entry.seek(key);
         return setEditedRange(entry.entryStart, isFound);
     }
 
@@ -107,9 +115,14 @@ final class BlockEditor {
                         && neighbour.compareEntryKey(key) > 0);
     }
 
+    /** Returns whether {@code key} sorts before the entry, if any, at which {@link #seek} has stopped. */
+    boolean precedesEntry(SearchKey key) {
+        return editStart == entryBytes || entry.compareEntryKey(key) > 0;
+    }
+
     /** Returns whether a bucket has the key of {@code change}, whose entry is then {@link #entry}. */
     boolean findKey(EntryCursor change) {
-        copyEntries(entryBytes);
+        copyEntries(0, entryBytes);
         boolean isFound = entry.findKey(change.bytes, change.keyStart, change.rowStart);
         return setEditedRange(isFound ? entry.entryStart : 0, isFound);
     }
@@ -151,7 +164,7 @@ final class BlockEditor {
     }
 
     int getUndoBytes() {
-        return gapStart - BlockFormat.getUndoStart(block);
+        return gapStart - undoStart;
     }
 
     /** Returns the bytes of the block that are not current entries. */
@@ -188,18 +201,19 @@ final class BlockEditor {
         return length - entryBytes - gapStart;
     }
 
-    private void copyEntries(int byteCount) {
+    /** Copies the first {@code byteCount} bytes of the entries, and makes the one at {@code nextOffset} the next. */
+    private void copyEntries(int nextOffset, int byteCount) {
         copiedEntries.reset();
         // A search may compare an entry that is only partly copied, and then ignores the result.
         copiedEntries.reserve(entryBytes + BlockFormat.UNDO_TRAILER_BYTES);
         Arena.copyRange(block, length - entryBytes, byteCount, copiedEntries);
-        entry.open(copiedEntries.array(), 0, byteCount);
+        entry.open(copiedEntries.array(), nextOffset, byteCount);
     }
 
     /** Makes the block writable and its gap large enough. The reserve grows with what is kept, so an edit costs amortized constant time. */
     private void reserveGap(int addedBytes, int undoBytes, Retention retention) {
-        int undoStart = BlockFormat.getUndoStart(block);
-        copyRetainedUndoRecords(undoStart, retention);
+
+        copyRetainedUndoRecords(retention);
         int keptBytes = undoRecords.size();
         gapStart = undoStart + keptBytes;
         int requiredBytes = Math.max(addedBytes, 0) + undoBytes;
@@ -209,7 +223,7 @@ final class BlockEditor {
                 getGapBytes() >= requiredBytes + keptBytes / 4 && getGapBytes() <= Math.max(4 * gapBytes, entryBytes);
         if (isGapSuitable && !blocks.isCaptured(id)) {
             BlockFormat.startEdit(block);
-            storeUndoRecords(undoStart);
+            storeUndoRecords();
             quota.consume(keptBytes);
             return;
         }
@@ -221,7 +235,7 @@ final class BlockEditor {
         NativeMemory.copy(
                 Arena.getAddress(previous) + previousGapEnd, Arena.getAddress(block) + length - entryBytes, entryBytes);
         BlockFormat.startEdit(block);
-        storeUndoRecords(undoStart);
+        storeUndoRecords();
         blocks.replace(id, block);
         quota.consume(length);
         wasCopied = true;
@@ -234,12 +248,12 @@ final class BlockEditor {
                 : Math.clamp(maxEntryBytes - entryBytes, 0, wasAtFront() ? entryBytes / 2 : entryBytes / 8);
     }
 
-    private void storeUndoRecords(int undoStart) {
+    private void storeUndoRecords() {
         NativeMemory.copyFromArray(undoRecords.array(), 0, Arena.getAddress(block) + undoStart, undoRecords.size());
         BlockFormat.finishEdit(block, BlockFormat.getLastCut(block), gapStart, entryBytes);
     }
 
-    private void copyRetainedUndoRecords(int undoStart, Retention retention) {
+    private void copyRetainedUndoRecords(Retention retention) {
         undoRecords.reset();
         Arena.copyRange(block, undoStart, gapStart - undoStart, undoRecords);
         byte[] bytes = undoRecords.array();

@@ -5,6 +5,7 @@ import io.lockstep.runtime.memory.NativeMemory;
 import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
 import io.lockstep.view.memory.PaddedLong;
+import io.lockstep.view.memory.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.VarHandle;
@@ -45,6 +46,9 @@ public final class BlockTable {
 
     private final IntArrayList recentlyRemovedIds = new IntArrayList();
     private final BitSet removedIds = new BitSet();
+    /** Lets the CLOCK hand skip the evicted blocks. */
+    private final BitSet residentIds = new BitSet();
+
     private final BitSet dirtyIds = new BitSet();
     private final BitSet capturedIds = new BitSet();
     private final LongArrayList replacedCapturedHandles = new LongArrayList();
@@ -91,6 +95,15 @@ public final class BlockTable {
         for (int i = 0; i < count; i++) {
             values[i] = accessSlot(firstAddress + values[i] * Long.BYTES);
         }
+    }
+
+    /** Fetches the slots of the first {@code count} {@code ids}, of which the negative ones are ignored. */
+    void prefetchSlots(int[] ids, int count, Prefetcher prefetcher) {
+        long firstAddress = getSlotAddress(0);
+        for (int i = 0; i < count; i++) {
+            prefetcher.addAddress(firstAddress + (long) Math.max(ids[i], 0) * Long.BYTES);
+        }
+        prefetcher.loadAll();
     }
 
     /** Loads what an edit reads besides the slot; see {@link Arena#prefetch}. */
@@ -256,16 +269,14 @@ public final class BlockTable {
     /** Advances the CLOCK hand over a {@code share} of the blocks, and evicts the clean ones not accessed since its last pass. */
     public void evict(double share) {
 
-        for (pendingClockSteps += share * idLimit; pendingClockSteps >= 1; pendingClockSteps--) {
-            clockHand = (clockHand + 1) % idLimit;
-            if (isEvictable(clockHand)) {
-                long handle = getHandle(clockHand);
-                boolean isReferenced = peekSlot(clockHand) == handle;
-                setSlot(clockHand, isReferenced ? handle | UNREFERENCED : -diskIds[clockHand]);
-                if (!isReferenced) {
-                    retire(clockHand, handle);
-                }
+        pendingClockSteps += share * idLimit;
+        while (pendingClockSteps >= 1) {
+            int end = (int) Math.min(idLimit, clockHand + (long) pendingClockSteps);
+            pendingClockSteps -= end - clockHand;
+            for (int id = residentIds.nextSetBit(clockHand); id >= 0 && id < end; id = residentIds.nextSetBit(id + 1)) {
+                evictIfUnreferenced(id);
             }
+            clockHand = end % idLimit;
         }
     }
 
@@ -313,6 +324,19 @@ public final class BlockTable {
         return !removedIds.get(id);
     }
 
+    private void evictIfUnreferenced(int id) {
+        if (!isEvictable(id)) {
+            return;
+        }
+        long handle = getHandle(id);
+        if (peekSlot(id) == handle) {
+            setSlot(id, handle | UNREFERENCED);
+        } else {
+            setSlot(id, -diskIds[id]);
+            retire(id, handle);
+        }
+    }
+
     private static long accessSlot(long address) {
         long slot = NativeMemory.getLongAcquire(address);
         if ((slot & UNREFERENCED) != 0 && slot > 0) {
@@ -332,6 +356,7 @@ public final class BlockTable {
 
     private void setSlot(int id, long slot) {
         NativeMemory.setLongRelease(getSlotAddress(Objects.checkIndex(id, idLimit)), slot);
+        residentIds.set(id, slot > 0 && (slot & REMOVED) == 0);
     }
 
     private long getHandle(int id) {
@@ -339,7 +364,7 @@ public final class BlockTable {
     }
 
     private boolean isEvictable(int id) {
-        return peekSlot(id) > 0 && diskIds[id] != 0 && !dirtyIds.get(id) && !capturedIds.get(id);
+        return residentIds.get(id) && !dirtyIds.get(id) && !capturedIds.get(id);
     }
 
     private void retire(int id, long handle) {

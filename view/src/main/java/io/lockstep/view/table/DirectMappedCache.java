@@ -4,6 +4,7 @@ import com.google.common.math.IntMath;
 import io.lockstep.runtime.memory.NativeMemory;
 import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.CacheAllowance;
+import io.lockstep.view.memory.Prefetcher;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,14 @@ final class DirectMappedCache {
             isUsed = true;
         }
         return slots;
+    }
+
+    /** Adds the slots of the first {@code count} {@code hashes}. */
+    void addSlotAddresses(long[] hashes, int count, Prefetcher prefetcher) {
+        Slots current = slots;
+        for (int i = 0; current != null && i < count; i++) {
+            prefetcher.addAddress(current.getAddress(hashes[i]));
+        }
     }
 
     /** Records that a slot has got another key. Thread-safe. */

@@ -47,10 +47,7 @@ final class Encodings {
     /** Adds the slots that {@link #invalidate} will touch for the first {@code count} {@code hashes}. */
     void addSlotAddresses(long[] hashes, int count, Prefetcher prefetcher) {
         for (ValueSlots slots : slotsByEncoding) {
-            DirectMappedCache.Slots memory = slots.cache.getSlots();
-            for (int i = 0; memory != null && i < count; i++) {
-                prefetcher.addAddress(memory.getAddress(hashes[i]));
-            }
+            slots.cache.addSlotAddresses(hashes, count, prefetcher);
         }
     }
 

@@ -12,7 +12,7 @@ import java.util.concurrent.Executor;
 public abstract sealed class EntryTable extends VersionedTable permits SortedTable, LookupTable {
 
     /** A node may have thousands of tables, so each keeps only small buffers between passes, and none while it is idle. */
-    private static final int MAX_KEPT_BUFFER_BYTES = 64 << 10;
+    private static final int MAX_KEPT_BUFFER_BYTES = 160 << 10;
 
     /** So much of a block may be undo records and gap, besides three quarters of its entries' size, before a vacuum is worth its cost. */
     private static final int TOLERATED_OVERHEAD_BYTES = 512;
@@ -57,7 +57,7 @@ public abstract sealed class EntryTable extends VersionedTable permits SortedTab
     /** Sets {@link #batchIds} and {@link #batchSlots} for the {@code count} changes of the batch, and fetches the blocks' headers. */
     abstract void locateBatch(int count);
 
-    /** Applies the change {@code index} of {@code count}, and possibly the next. Returns how many, or 0 if {@link #findWritableBlock} fails. */
+    /** Applies the change {@code index} of {@code count}, and possibly some that follow. Returns how many, or 0 if {@link #findWritableBlock} fails. */
     abstract int applyChanges(int index, int count);
 
     abstract void invalidateEncodings(int index);
@@ -166,6 +166,7 @@ public abstract sealed class EntryTable extends VersionedTable permits SortedTab
 
     /** Loads the {@link #batchSlots} of the {@link #batchIds}, where a negative or removed id gives 0, and fetches the headers. */
     final void loadBatchSlots(int count) {
+        blocks.prefetchSlots(batchIds, count, prefetcher);
         int sum = 0;
         for (int i = 0; i < count; i++) {
             batchSlots[i] = batchIds[i] < 0 ? 0 : blocks.findSlot(batchIds[i]);

@@ -3,6 +3,7 @@ package io.lockstep.view.table;
 import io.lockstep.runtime.memory.NativeMemory;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.view.memory.CacheAllowance;
+import io.lockstep.view.memory.Prefetcher;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.concurrent.Executor;
 
@@ -56,6 +57,12 @@ final class HeadIndex {
         long hint = slots == null ? NO_HINT : NativeMemory.getLongAcquire(slots.getAddress(hash));
         // Branch-free, so that a misprediction does not make the next cache miss wait for this one.
         return hint & ((((hint ^ computeTag(hash)) & TAG_MASK) - 1) >> 63);
+    }
+
+    /** Fetches the hints of the first {@code count} {@code hashes}. */
+    void prefetchHints(long[] hashes, int count, Prefetcher prefetcher) {
+        cache.addSlotAddresses(hashes, count, prefetcher);
+        prefetcher.loadAll();
     }
 
     void putHint(long hash, int id, int entryBytes) {

@@ -20,6 +20,11 @@ public final class SortedTable extends EntryTable {
     private static final int MAX_KEY_BYTE = 0xFF;
 
     private static final int MIN_ENTRY_BYTES = 24;
+    private static final int NOT_LOCATED = -1;
+
+    /** A batch that moves to another chunk fewer times is part of a sorted run. */
+    private static final int MAX_RUN_CHUNK_COUNT = ChangeQueue.BATCH_SIZE / 8;
+
     private static final int MAX_CHUNK_BYTES = 8 << 10;
 
     /** The average length follows about this many recent insertions. */
@@ -44,6 +49,10 @@ public final class SortedTable extends EntryTable {
     private ChunkSplitter splitter;
     private int chunkCount;
     private int recentEntryBytes;
+    private int lastChunkId = NOT_LOCATED;
+
+    /** How often the changes of the last full batch moved to another chunk. */
+    private int batchChunkCount = ChangeQueue.BATCH_SIZE;
 
     /** A chunk splits when its current entries exceed this size. */
     private int maxEntryBytes = MAX_CHUNK_BYTES;
@@ -129,13 +138,21 @@ public final class SortedTable extends EntryTable {
             leadingValueEnds[i] = heads.findLeadingValueEnd(change.bytes, change.keyStart, change.rowStart);
             batchHashes[i] = Keys.hashForCache(change.bytes, change.keyStart, leadingValueEnds[i]);
         }
+        boolean isInRun = batchChunkCount < MAX_RUN_CHUNK_COUNT;
+        batchChunkCount = ChangeQueue.BATCH_SIZE - count;
+        if (isInRun) {
+            Arrays.fill(batchIds, NOT_LOCATED);
+            Arrays.fill(batchSlots, 0);
+            return;
+        }
+        heads.prefetchHints(batchHashes, count, prefetcher);
         for (int i = 0; i < count; i++) {
-            batchIds[i] = HeadIndex.getBlockId(heads.findHint(batchHashes[i]));
+            batchIds[i] = completesUpdate(i) ? NOT_LOCATED : HeadIndex.getBlockId(heads.findHint(batchHashes[i]));
         }
         loadBatchSlots(count);
         int unlocatedCount = 0;
         for (int i = 0; i < count; i++) {
-            if (batchSlots[i] <= 0 || !BlockFormat.isWithinFences(batchSlots[i], batchKeys[i])) {
+            if (batchSlots[i] > 0 ? !BlockFormat.isWithinFences(batchSlots[i], batchKeys[i]) : !completesUpdate(i)) {
                 unlocatedIndexes[unlocatedCount++] = i;
             }
         }
@@ -148,8 +165,9 @@ public final class SortedTable extends EntryTable {
     @Override
     int applyChanges(int index, int count) {
         SearchKey key = batchKeys[index];
-        // An earlier change of the batch may have split or removed the chunk.
-        int id = blocks.findSlot(batchIds[index]) != 0 ? batchIds[index] : directory.findBlockId(key);
+        int id = findChunkId(index);
+        batchChunkCount += id == lastChunkId ? 0 : 1;
+        lastChunkId = id;
         long block = findWritableBlock(id);
         if (block == 0) {
             return 0;
@@ -158,10 +176,9 @@ public final class SortedTable extends EntryTable {
                 || BlockFormat.isWithinFences(block, scratchKey.set(key.bytes, key.from, leadingValueEnds[index]));
         editor.open(id, block, maxEntryBytes);
         boolean isFound = editor.seek(key);
-        boolean isUpdate = isFound && index + 1 < count && batchIds[index + 1] == id && tryUpdateEntry(index);
-        if (!isUpdate) {
-            editEntry(changes.select(index), changes.isRemoval(index), isFound);
-        }
+        int appliedCount = isFound || changes.isRemoval(index)
+                ? changeEntry(index, count, block, isFound)
+                : insertEntries(index, count, block);
 
         if (isHead) {
             heads.putHint(batchHashes[index], id, editor.getEntryBytes());
@@ -176,7 +193,7 @@ public final class SortedTable extends EntryTable {
         } else if (editor.getUndoBytes() > 0 || changes.isRemoval(index)) {
             trackOverhead(id);
         }
-        return isUpdate ? 2 : 1;
+        return appliedCount;
     }
 
     @Override
@@ -209,16 +226,57 @@ public final class SortedTable extends EntryTable {
         }
     }
 
+    /** Returns whether a change inserts a row right after the deletion of one with the same leading value, so probably in the same chunk. */
+    private boolean completesUpdate(int index) {
+        return index > 0
+                && batchHashes[index] == batchHashes[index - 1]
+                && changes.isRemoval(index - 1)
+                && !changes.isRemoval(index);
+    }
+
+    private int findChunkId(int index) {
+        boolean isLocated = batchIds[index] != NOT_LOCATED;
+        int id = isLocated ? batchIds[index] : lastChunkId;
+        // An earlier change may have split or removed the chunk.
+        long slot = id == NOT_LOCATED ? 0 : blocks.findSlot(id);
+        boolean isRight = isLocated ? slot != 0 : slot > 0 && BlockFormat.isWithinFences(slot, batchKeys[index]);
+        return isRight ? id : directory.findBlockId(batchKeys[index]);
+    }
+
+    /** Inserts a new row, and in the same edit the next changes that insert rows directly after it. Returns their count. */
+    private int insertEntries(int index, int count, long block) {
+        long cut = changes.select(index).readFirstCut();
+        newEntry.reset();
+        int next = index;
+        do {
+            EntryCursor change = changes.select(next++);
+            recordInsertion(change.getEntryLength());
+            newEntry.writeBytes(change.bytes, change.entryStart, change.getEntryLength());
+        } while (next < count && newEntry.size() < maxEntryBytes && continuesInsertion(next, block, cut));
+        editor.replaceEntry(newEntry.array(), 0, newEntry.size(), cut, retention);
+        return next - index;
+    }
+
+    private boolean continuesInsertion(int index, long block, long cut) {
+        SearchKey key = batchKeys[index];
+        return batchIds[index] == batchIds[index - 1]
+                && !changes.isRemoval(index)
+                && batchKeys[index - 1].compareToRange(key.bytes, key.from, key.to) < 0
+                && editor.precedesEntry(key)
+                && BlockFormat.compareToUpperFence(block, key) < 0
+                && changes.select(index).readFirstCut() == cut;
+    }
+
     /** Applies the deletion of the found entry and the next change as one edit, if that inserts a row at the same position. */
-    private boolean tryUpdateEntry(int index) {
-        if (!changes.isRemoval(index)
-                || changes.isRemoval(index + 1)
-                || changes.select(index).weight != editor.entry.weight) {
+    private boolean tryUpdateEntry(int index, long block) {
+        if (!completesUpdate(index + 1) || changes.select(index).weight != editor.entry.weight) {
             return false;
         }
         long cut = changes.select(index).readFirstCut();
         EntryCursor insertion = changes.select(index + 1);
-        if (insertion.readFirstCut() != cut || !editor.canReplaceBy(batchKeys[index + 1])) {
+        if (insertion.readFirstCut() != cut
+                || !editor.canReplaceBy(batchKeys[index + 1])
+                || !BlockFormat.isWithinFences(block, batchKeys[index + 1])) {
             return false;
         }
         editor.replaceEntry(insertion.bytes, insertion.entryStart, insertion.entryEnd, cut, retention);
@@ -236,14 +294,14 @@ public final class SortedTable extends EntryTable {
                 MAX_CHUNK_BYTES);
     }
 
-    private void editEntry(EntryCursor change, boolean isRemoval, boolean isFound) {
-        long cut = change.readFirstCut();
-        if (!isFound && !isRemoval) {
-            recordInsertion(change.getEntryLength());
-            editor.replaceEntry(change.bytes, change.entryStart, change.entryEnd, cut, retention);
-            return;
+    /** Changes the weight of an existing row, or replaces it. Returns the number of applied changes. */
+    private int changeEntry(int index, int count, long block, boolean isFound) {
+        if (isFound && index + 1 < count && tryUpdateEntry(index, block)) {
+            return 2;
         }
-        long addedWeight = isRemoval ? -change.weight : change.weight;
+        EntryCursor change = changes.select(index);
+        long cut = change.readFirstCut();
+        long addedWeight = changes.isRemoval(index) ? -change.weight : change.weight;
         long weight = (isFound ? editor.entry.weight : 0) + addedWeight;
         if (weight < 0) {
             throw new IllegalStateException(
@@ -254,6 +312,7 @@ public final class SortedTable extends EntryTable {
             change.writeVersion(newEntry, weight, cut);
         }
         editor.replaceEntry(newEntry.array(), 0, newEntry.size(), cut, retention);
+        return 1;
     }
 
     /** Replaces the chunk of {@code coveredKey} by the versions in {@link #rewriter}, in as many chunks as they need. */

@@ -2,6 +2,7 @@ package io.lockstep.view.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
@@ -15,10 +16,14 @@ import io.lockstep.view.memory.EpochReclaimer;
 import io.lockstep.view.table.BlockTable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Random;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InPlaceEditTest {
 
@@ -99,6 +104,29 @@ class InPlaceEditTest {
                         .mapToLong(row -> (Long) row[0])
                         .toArray())
                 .isEqualTo(Arrays.stream(customers).sorted().toArray());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, -1})
+    void mergesSortedRunsIntoExistingRows(int direction) {
+        Random random = new Random(1);
+        NavigableSet<Long> ids = new TreeSet<>();
+        var shape = new ReadShape(0, List.of(1), new RowEncoding.StoredRows());
+        while (cut < 100) {
+            long firstId = random.nextInt(5000);
+            long step = (long) direction * random.nextInt(1, 5);
+            for (long id : LongStream.range(0, random.nextInt(400))
+                    .map(i -> firstId + i * step)
+                    .toArray()) {
+                boolean isDeletion = !ids.add(id) && ids.remove(id);
+                orders.addOrder(isDeletion ? -1 : 1, 1L, id);
+            }
+            applyCut();
+
+            assertThat(Lists.transform(
+                            PackedRows.decode(replica.read(shape, ReadRequest.ofPartition(0, cut - 1))), row -> row[0]))
+                    .isEqualTo(List.copyOf(ids.reversed()));
+        }
     }
 
     private void applyCut() {

@@ -7,11 +7,14 @@ import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.view.ViewModel;
 import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
 import io.lockstep.view.table.IndexTables;
+import io.lockstep.view.table.VersionedTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -56,6 +59,7 @@ public class ViewStorageBenchmark {
     private static final int LOAD_CUTS_PER_TICK = 2;
     private static final int CUTS_PER_TICK = 50;
     private static final int CUTS_PER_SCAN = 100;
+    private static final int ROWS_PER_FRAME = 1000;
     private static final int ROWS_PER_SCAN = 10_000;
 
     /** {@code countPerCut} reads of at most 20 rows. */
@@ -115,7 +119,27 @@ public class ViewStorageBenchmark {
         pages.forEach(this::readPages);
         if (cut % CUTS_PER_SCAN == 0) {
             StageProfiler.measureStage("scanned row", ROWS_PER_SCAN, this::scanHistories);
+            applySortedRuns();
         }
+    }
+
+    /** Measures what a build and a flat fan-out apply: insertions, then deletions, each in index order. */
+    private void applySortedRuns() {
+        var index = new BenchmarkIndex("run", reclaimer, 2, List.of(SqlType.BIGINT, SqlType.BIGINT, SqlType.TEXT));
+        for (int weight : new int[] {1, -1}) {
+            List<Frame> frames = new ArrayList<>();
+            for (long id = 1; id <= ROWS_PER_SCAN; id++) {
+                index.addOrder(weight, 1L, Long.MAX_VALUE - id, "a row as long as an order's");
+                if (id % ROWS_PER_FRAME == 0) {
+                    frames.add(index.takeFrame(weight > 0 ? 2 : 3));
+                }
+            }
+            StageProfiler.measureStage(
+                    weight > 0 ? "sorted insertion" : "sorted deletion",
+                    ROWS_PER_SCAN,
+                    () -> index.replica.applyCut(frames));
+        }
+        index.replica.tables.listTables().forEach(VersionedTable::close);
     }
 
     @TearDown
