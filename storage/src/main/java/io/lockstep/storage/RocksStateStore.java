@@ -43,9 +43,6 @@ final class RocksStateStore implements StateStore {
     private final Path directory;
     private final RocksDB database;
     private final RocksIngestion ingestion;
-    /** The length of the key prefixes in the filters, or 0. */
-    private final int prefixBytes;
-
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     /**
      * Only for batches without range deletions. Under concurrent writes RocksDB uses one hint for the skip list of keys
@@ -59,8 +56,7 @@ final class RocksStateStore implements StateStore {
 
     private boolean closed;
 
-    RocksStateStore(String name, Path directory, Options options, int prefixBytes, RocksDB database) {
-        this.prefixBytes = prefixBytes;
+    RocksStateStore(String name, Path directory, Options options, RocksDB database) {
         this.name = name;
         this.directory = directory;
         this.database = database;
@@ -101,14 +97,11 @@ final class RocksStateStore implements StateStore {
         if (Arrays.compareUnsigned(from, to) >= 0) {
             return;
         }
-        boolean hasOnePrefix = prefixBytes > 0 && Arrays.mismatch(from, to) >= prefixBytes;
         try (Slice lowerBound = new Slice(from);
                 Slice upperBound = new Slice(to);
                 ReadOptions options = new ReadOptions()
                         .setSnapshot(snapshot)
                         .setFillCache(fillsCache)
-                        .setPrefixSameAsStart(hasOnePrefix)
-                        .setTotalOrderSeek(!hasOnePrefix)
                         .setIterateLowerBound(lowerBound)
                         .setIterateUpperBound(upperBound);
                 RocksIterator iterator = database.newIterator(options)) {

@@ -16,11 +16,6 @@ public interface StateStoreFactory {
         return open(name);
     }
 
-    /** Opens a store whose scans usually stay within keys that have the same first {@code prefixBytes}. */
-    default StateStore openWithScanPrefix(String name, int prefixBytes) {
-        return open(name);
-    }
-
     List<String> listNames();
 
     /** Deletes a store that is not open. */
