@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.type.Values;
-import io.lockstep.storage.PackedRow;
 import io.lockstep.storage.RowCodec;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,6 @@ public final class PackedParameters {
     private static final int MAX_RETAINED_BYTES = 1 << 10;
 
     private final ByteWriter buffer = new ByteWriter(0);
-    private final PackedRow row = new PackedRow();
     private Object @Nullable [] values;
     private long valueBytes;
     private boolean isPacked = true;
@@ -46,10 +44,6 @@ public final class PackedParameters {
     public int length() {
         pack();
         return buffer.size();
-    }
-
-    public PackedRow row() {
-        return row.wrap(bytes(), 0, length());
     }
 
     /** Returns the values, which stay valid after the next Bind. The caller must not change them. */
@@ -84,7 +78,6 @@ public final class PackedParameters {
 
     public void clear() {
         buffer.resetAndTrim(isLarge() ? 0 : MAX_RETAINED_BYTES);
-        row.clear();
         values = null;
         valueBytes = 0;
         isPacked = true;

@@ -23,7 +23,6 @@ import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,10 +45,6 @@ final class ClientHandler implements FrontendHandler {
     private final StatementRegistry registry;
     private final StatementExecutor executor;
     private final Runnable closeListener;
-    // Fields, so that a request does not allocate them.
-    private final Runnable bindCompletion = this::writeBindComplete;
-    private final Runnable requestCompletion = this::sendReadyForQuery;
-    private final Function<Void, LoopFuture<Void>> flushIfFull;
     private final Consumer<@Nullable Throwable> stepCallback = this::finishStep;
     private Cancellable statementTimer = Cancellable.NONE;
     private Cancellable idleTimer = Cancellable.NONE;
@@ -62,7 +57,6 @@ final class ClientHandler implements FrontendHandler {
         this.registry = new StatementRegistry(session, cache);
         this.executor = new StatementExecutor(session, registry);
         this.closeListener = closeListener;
-        this.flushIfFull = _ -> executor.flushWritesIfFull();
     }
 
     /** Handles a cancel request. Thread-safe. */
@@ -119,7 +113,13 @@ final class ClientHandler implements FrontendHandler {
     @Override
     public void onBind(BindMessage message) {
         cancelIdleTimer();
-        runStep(registry.bindPortal(message).thenRun(bindCompletion));
+        LoopFuture<Void> binding = registry.bindPortal(message);
+        if (binding.hasSucceeded()) {
+            writeBindComplete();
+            runStep(binding);
+        } else {
+            runStep(binding.thenRun(this::writeBindComplete));
+        }
     }
 
     @Override
@@ -211,7 +211,12 @@ final class ClientHandler implements FrontendHandler {
     }
 
     private LoopFuture<Void> finishRequest() {
-        return executor.sync().thenRun(requestCompletion);
+        LoopFuture<Void> outcome = executor.sync();
+        if (!outcome.hasSucceeded()) {
+            return outcome.thenRun(this::sendReadyForQuery);
+        }
+        sendReadyForQuery();
+        return outcome;
     }
 
     private LoopFuture<Void> reportError(SqlError cause) {
@@ -226,7 +231,10 @@ final class ClientHandler implements FrontendHandler {
     }
 
     private void runStep(LoopFuture<Void> step) {
-        awaitStep(step.thenCompose(flushIfFull));
+        awaitStep(
+                step.hasSucceeded()
+                        ? executor.flushWritesIfFull()
+                        : step.thenCompose(_ -> executor.flushWritesIfFull()));
     }
 
     private void awaitStep(LoopFuture<Void> step) {

@@ -18,8 +18,8 @@ import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.Values;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.time.ZoneId;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +38,7 @@ public final class StatementRegistry {
     private final StatementCache cache;
     private final SessionMemory memory;
     private final LazyTransaction transaction;
-    private final Map<String, PreparedStatement> statements = new HashMap<>();
+    private final Map<String, PreparedStatement> statements = new Object2ObjectOpenHashMap<>(0);
     private final Map<String, Portal> portals = new LinkedHashMap<>();
     private @Nullable PreparedStatement unnamedStatement;
     private @Nullable Portal unnamedPortal;

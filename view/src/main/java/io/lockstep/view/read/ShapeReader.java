@@ -44,6 +44,7 @@ final class ShapeReader implements LocalViews.LocalRead {
     private long metadataVersion = -1;
     private @Nullable Dataflow dataflow;
     private @Nullable ReadProgram program;
+private @Nullable ReadableCut lastReadable;
     private @Nullable IndexTables[] tablesByPartition = {};
 
     ShapeReader(ReadShape shape, ReadService service, GuardedReader reader, PublicationWaiters waiters) {
@@ -151,7 +152,10 @@ final class ShapeReader implements LocalViews.LocalRead {
         if (program == null) {
             program = new ReadProgram(tables.getLayout(), shape);
         }
-        return new ReadableCut(program, tables, cut);
+        if (lastReadable == null || lastReadable.cut != cut || !lastReadable.tables.equals(tables)) {
+lastReadable = new ReadableCut(program, tables, cut);
+}
+return lastReadable;
     }
 
     private void refreshDataflow() {
