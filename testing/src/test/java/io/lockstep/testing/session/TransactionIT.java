@@ -7,6 +7,31 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TransactionIT extends TwoSessionFixture {
+
+    /** Each script is repeated, because a page read bypasses the transaction only once its plan is cached. */
+    @Test
+    void pageReadBelongsToTheImplicitTransactionThatFollowsIt() throws Exception {
+        String pageRead = bind("SELECT balance FROM balances WHERE id = @");
+        String update = bind("UPDATE accounts SET balance = 1 WHERE id = @");
+        first.execute("SET default_transaction_isolation = 'serializable'");
+        for (int count = 0; count < 3; count++) {
+            first.assertFails("25001", pageRead + "; BEGIN READ ONLY");
+            first.execute("ROLLBACK");
+            first.assertFails("25000", pageRead + ";" + update);
+            first.execute(pageRead, update);
+        }
+    }
+
+    @Test
+    void pageReadLeavesNoTimestampToTheNextTransaction() throws Exception {
+        for (String condition : List.of("balance <> 12345", "now() > '2001-01-01'", "now() > '2001-01-01'")) {
+            first.execute(bind("SELECT balance FROM balances WHERE id = @ AND " + condition));
+            String laterTime = second.query("SELECT now()");
+
+            assertThat(first.query("SELECT now() >= '" + laterTime + "'")).isEqualTo("t");
+        }
+    }
+
     @Test
     void secondShardKeyValueWritesNothing() throws Exception {
         first.assertFails("25000", bind("INSERT INTO accounts VALUES (@ + 1, 0), (@ + 2, 0)"), "per_key");

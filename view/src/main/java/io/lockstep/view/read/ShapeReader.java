@@ -44,7 +44,7 @@ final class ShapeReader implements LocalViews.LocalRead {
     private long metadataVersion = -1;
     private @Nullable Dataflow dataflow;
     private @Nullable ReadProgram program;
-private @Nullable ReadableCut lastReadable;
+    private @Nullable ReadableCut lastReadable;
     private @Nullable IndexTables[] tablesByPartition = {};
 
     ShapeReader(ReadShape shape, ReadService service, GuardedReader reader, PublicationWaiters waiters) {
@@ -153,15 +153,16 @@ private @Nullable ReadableCut lastReadable;
             program = new ReadProgram(tables.getLayout(), shape);
         }
         if (lastReadable == null || lastReadable.cut != cut || !lastReadable.tables.equals(tables)) {
-lastReadable = new ReadableCut(program, tables, cut);
-}
-return lastReadable;
+            lastReadable = new ReadableCut(program, tables, cut);
+        }
+        return lastReadable;
     }
 
     private void refreshDataflow() {
         ClusterMetadata metadata = service.cluster.metadata();
         if (metadata.version() != metadataVersion) {
             metadataVersion = metadata.version();
+            lastReadable = null;
             dataflow = metadata.dataflows().get(shape.dataflowId());
             tablesByPartition =
                     new IndexTables[dataflow == null ? 0 : dataflow.definition().viewPartitions()];

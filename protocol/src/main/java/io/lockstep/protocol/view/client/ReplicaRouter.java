@@ -28,7 +28,7 @@ final class ReplicaRouter {
     private static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(5);
     private static final long MAX_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(200);
     /** A local replica that cannot answer at once usually waits for a cut that no other replica has either. */
-    private static final long LOCAL_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(250);
+    private static final long LOCAL_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(150);
 
     private static final int HEDGE_LATENCY_FACTOR = 4;
     private static final int LATENCY_SMOOTHING = 64;
