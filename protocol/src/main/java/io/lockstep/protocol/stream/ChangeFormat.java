@@ -24,7 +24,7 @@ public final class ChangeFormat {
     public static final int FIRST_LOOKUP_CHANNEL = 2;
 
     /** A row with a longer index or lookup key becomes an error row. */
-    public static final int MAX_KEY_BYTES = 256 << 10;
+    public static final int MAX_KEY_BYTES = 4 << 20;
 
     public static final ErrorRowCodec ERROR_CODEC = new ErrorRowCodec();
 

@@ -14,7 +14,7 @@ class ViewLimitsIT {
         List<ViewScenario> scenarios = Stream.of(
                         new WideRowsScenario(),
                         new WidestRowsScenario(),
-                        new LargeKeyScenario(),
+                        new LargeKeyScenario(), new LongKeysScenario(),
                         new ManyAuditsScenario(),
                         new OpenSnapshotScenario())
                 .filter(scenario ->

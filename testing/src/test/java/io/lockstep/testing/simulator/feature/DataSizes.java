@@ -13,15 +13,14 @@ import java.util.stream.Stream;
  * @param payloadLength of other text
  */
 record DataSizes(int keyLength, int groupLength, int payloadLength, int unusedTableCount, int unusedViewCount) {
-    /** Slightly below the limit of a view's key, which includes its other columns. */
-    static final int MAX_VIEW_KEY_LENGTH = 250_000;
+    
 
     private static final int TRANSACTION_BYTES = 100_000;
 
     static DataSizes drawSizes(Simulation simulation) {
         return new DataSizes(
                 drawSize(simulation, 300, 8_000),
-                drawSize(simulation, 20_000, simulation.drawElement(List.of(MAX_VIEW_KEY_LENGTH, 2 << 20))),
+                drawSize(simulation, 20_000, simulation.drawElement(List.of(250_000, 2 << 20))),
                 drawSize(simulation, 20_000, 2 << 20),
                 drawSize(simulation, 30, 500),
                 drawSize(simulation, 4, 40));

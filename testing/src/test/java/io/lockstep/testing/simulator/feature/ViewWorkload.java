@@ -38,9 +38,7 @@ final class ViewWorkload extends Workload {
             if (random.nextBoolean()) {
                 client.executeSql("REFRESH MATERIALIZED VIEW " + view);
             } else {
-                if (context.sizes.groupLength() > ChangeFormat.MAX_KEY_BYTES && !view.equals("ranked_top")) {
-                    client.allowErrors("54000");
-                }
+                
                 checks.checkEqual(
                         FeatureCheck.WIDE_VIEW,
                         "mismatches in " + view,
@@ -80,10 +78,7 @@ final class ViewWorkload extends Workload {
                 "ranked_top",
                 query,
                 rows.stream().sorted(order).skip(offset).limit(limit).map(DocumentTable.Row::toString));
-        if (context.sizes.groupLength() > DataSizes.MAX_VIEW_KEY_LENGTH) {
-            // Reads of the other views may be refused, but their maintenance must not disturb anything else.
-            return;
-        }
+        
         checkView(
                 FeatureCheck.WIDE_VIEW,
                 "ranked_groups",
