@@ -20,7 +20,8 @@ final class SharedReads {
     private static final long DEADLINE_TOLERANCE_NANOS = MILLISECONDS.toNanos(20);
 
     private static final int SLOT_COUNT = 256;
-    private static final int MAX_RESULT_BYTES = 16 << 10;
+    private static final int MAX_QUERY_BYTES = 8 << 10;
+private static final int MAX_RESULT_BYTES = 16 << 10;
 
     private static final class Result {
         final ViewQuery query;
@@ -67,8 +68,7 @@ final class SharedReads {
         return ageNanos > getMaxAgeNanos() ? null : result.page;
     }
 
-    LoopFuture<Page> read(ViewQuery query, long timeoutNanos) {
-        int slot = getSlot(query);
+    LoopFuture<Page> read(ViewQuery query, long timeoutNanos) { if (query.estimateBytes() > MAX_QUERY_BYTES) { return RoutedRead.start(router, query, timeoutNanos); } int slot = getSlot(query);
         Result cached = results[slot];
         if (cached != null
                 && query.request().isExactCut()

@@ -1,5 +1,6 @@
 package io.lockstep.protocol.view.client;
 
+import io.lockstep.sql.type.Values;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
@@ -26,4 +27,9 @@ record ViewQuery(long dataflowId, byte[] shape, ReadRequest request, int rowsHas
                 && Objects.equals(request.context(), right.context())
                 && Arrays.equals(shape, other.shape);
     }
+
+long estimateBytes() {
+return (long) shape.length + request.from().length + (request.to() == null ? 0 : request.to().length)
+ + (request.context() == null ? 0 : Values.estimateRowBytes(request.context().parameters()));
+}
 }
