@@ -17,6 +17,7 @@ import java.net.URI;
 import java.net.URL;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -240,6 +241,28 @@ class CostlyStatementIT {
             assertThat(getSqlState(statement, insert)).isEqualTo(SqlState.OUT_OF_MEMORY);
         });
         awaitReleasedMemory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM item WHERE length(name) = ANY (?)",
+                "SELECT id FROM item WHERE id = 1 AND length(name) = ANY (?)",
+                "SELECT id FROM item_view WHERE id = 1 AND length(name) = ANY (?)",
+                "UPDATE item SET name = 'a' WHERE id = 1 AND length(name) = ANY (?) RETURNING id"
+            })
+    void hugeArrayParametersReachEveryRole(String sql) throws SQLException {
+        int[] elements =
+                IntStream.range(0, SmallCluster.chooseSize(50_000, 1_000_000)).toArray();
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            try (Connection connection = cluster.nodes().connect(nodeId);
+                    PreparedStatement statement = connection.prepareStatement(sql)) {
+                statement.setObject(1, elements);
+                ResultSet rows = statement.executeQuery();
+                assertThat(rows.next()).isTrue();
+                assertThat(rows.getInt(1)).isOne();
+            }
+        }
     }
 
     @Test

@@ -14,7 +14,8 @@ class ViewLimitsIT {
         List<ViewScenario> scenarios = Stream.of(
                         new WideRowsScenario(),
                         new WidestRowsScenario(),
-                        new LargeKeyScenario(), new LongKeysScenario(),
+                        new LargeKeyScenario(),
+                        new LongKeysScenario(),
                         new ManyAuditsScenario(),
                         new OpenSnapshotScenario())
                 .filter(scenario ->

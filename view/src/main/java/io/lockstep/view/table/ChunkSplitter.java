@@ -21,9 +21,9 @@ final class ChunkSplitter {
     private static final int MAX_UNSPLIT_BYTES = 512 << 10;
 
     /** Without this, each update of a row whose key fills a chunk would add that key to the directory. */
-private static final int MAX_UNSPLIT_VERSIONS = 3;
+    private static final int MAX_UNSPLIT_VERSIONS = 3;
 
-private final EntrySorter sorter = new EntrySorter();
+    private final EntrySorter sorter = new EntrySorter();
     private final HeadIndex heads;
 
     // Indexed by version, in key order. The sums cover the earlier versions.
@@ -120,7 +120,8 @@ private final EntrySorter sorter = new EntrySorter();
             boolean isPreferred = length > 0 && imbalance <= totalCost / 2 - totalCost / MIN_PART_DIVISOR;
             long penalty = isPreferred ? imbalance : imbalance + totalCost;
             if (penalty < lowestPenalty
-                    && length != 0 && (Math.abs(length) <= MAX_UNSPLIT_BYTES / 2 || to - from > MAX_UNSPLIT_VERSIONS)
+                    && length != 0
+                    && (Math.abs(length) <= MAX_UNSPLIT_BYTES / 2 || to - from > MAX_UNSPLIT_VERSIONS)
                     && allowsSeparator(Math.abs(length), byteSums.getInt(i) - byteSums.getInt(from))) {
                 lowestPenalty = penalty;
                 boundary = i;

@@ -21,7 +21,7 @@ final class SharedReads {
 
     private static final int SLOT_COUNT = 256;
     private static final int MAX_QUERY_BYTES = 8 << 10;
-private static final int MAX_RESULT_BYTES = 16 << 10;
+    private static final int MAX_RESULT_BYTES = 16 << 10;
 
     private static final class Result {
         final ViewQuery query;
@@ -68,7 +68,11 @@ private static final int MAX_RESULT_BYTES = 16 << 10;
         return ageNanos > getMaxAgeNanos() ? null : result.page;
     }
 
-    LoopFuture<Page> read(ViewQuery query, long timeoutNanos) { if (query.estimateBytes() > MAX_QUERY_BYTES) { return RoutedRead.start(router, query, timeoutNanos); } int slot = getSlot(query);
+    LoopFuture<Page> read(ViewQuery query, long timeoutNanos) {
+        if (query.estimateBytes() > MAX_QUERY_BYTES) {
+            return RoutedRead.start(router, query, timeoutNanos);
+        }
+        int slot = getSlot(query);
         Result cached = results[slot];
         if (cached != null
                 && query.request().isExactCut()

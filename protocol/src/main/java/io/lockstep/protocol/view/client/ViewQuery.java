@@ -1,7 +1,7 @@
 package io.lockstep.protocol.view.client;
 
-import io.lockstep.sql.type.Values;
 import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.sql.type.Values;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
 import java.util.Arrays;
@@ -28,8 +28,12 @@ record ViewQuery(long dataflowId, byte[] shape, ReadRequest request, int rowsHas
                 && Arrays.equals(shape, other.shape);
     }
 
-long estimateBytes() {
-return (long) shape.length + request.from().length + (request.to() == null ? 0 : request.to().length)
- + (request.context() == null ? 0 : Values.estimateRowBytes(request.context().parameters()));
-}
+    long estimateBytes() {
+        return (long) shape.length
+                + request.from().length
+                + (request.to() == null ? 0 : request.to().length)
+                + (request.context() == null
+                        ? 0
+                        : Values.estimateRowBytes(request.context().parameters()));
+    }
 }

@@ -13,7 +13,6 @@ import java.util.stream.Stream;
  * @param payloadLength of other text
  */
 record DataSizes(int keyLength, int groupLength, int payloadLength, int unusedTableCount, int unusedViewCount) {
-    
 
     private static final int TRANSACTION_BYTES = 100_000;
 

@@ -1,6 +1,5 @@
 package io.lockstep.testing.simulator.feature;
 
-import io.lockstep.protocol.stream.ChangeFormat;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -38,7 +37,7 @@ final class ViewWorkload extends Workload {
             if (random.nextBoolean()) {
                 client.executeSql("REFRESH MATERIALIZED VIEW " + view);
             } else {
-                
+
                 checks.checkEqual(
                         FeatureCheck.WIDE_VIEW,
                         "mismatches in " + view,
@@ -78,7 +77,7 @@ final class ViewWorkload extends Workload {
                 "ranked_top",
                 query,
                 rows.stream().sorted(order).skip(offset).limit(limit).map(DocumentTable.Row::toString));
-        
+
         checkView(
                 FeatureCheck.WIDE_VIEW,
                 "ranked_groups",
