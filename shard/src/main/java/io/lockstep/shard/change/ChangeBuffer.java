@@ -87,7 +87,11 @@ public final class ChangeBuffer {
 
     /** Moves {@code change} to the newest change of {@code key} before {@code endPosition}, and returns its position or {@link #NOT_FOUND}. */
     public long find(RowKey key, long endPosition, RowChangeCursor change) {
-        return endPosition == 0 ? NOT_FOUND : requireNonNull(hashIndex).find(pages, endPosition, key, change);
+        if (endPosition == 0) {
+            return NOT_FOUND;
+        }
+        requireNonNull(hashIndex).publishLinks();
+        return hashIndex.find(pages, endPosition, key, change);
     }
 
     public void readChange(long position, RowChangeCursor change) {
@@ -112,6 +116,9 @@ public final class ChangeBuffer {
     }
 
     public ChangeView createView(long endPosition) {
+        if (hashIndex != null) {
+            hashIndex.publishLinks();
+        }
         return new ChangeView(pages, endPosition, hashIndex, runs);
     }
 

@@ -11,6 +11,7 @@ import java.lang.invoke.VarHandle;
 final class ChangeHashIndex {
     static final int MIN_CAPACITY = 32;
 
+    private static final int MAX_UNPUBLISHED_COUNT = 32;
     private static final VarHandle HEADS = MethodHandles.arrayElementVarHandle(int[].class);
 
     /** The number of each bucket's newest link. Link numbers start at 1. */
@@ -21,6 +22,9 @@ final class ChangeHashIndex {
 
     private final int capacity;
     private int linkCount;
+
+    /** The links after this one are not in their buckets yet. */
+    private int publishedCount;
 
     ChangeHashIndex(int capacity) {
         this.capacity = capacity;
@@ -36,7 +40,7 @@ final class ChangeHashIndex {
         return (long) capacity * (Integer.BYTES + 2 * Long.BYTES);
     }
 
-    /** Adds a change that follows all others, and returns this index or a larger copy. */
+    /** Adds a change that follows all others, and returns this index or a larger copy. See {@link #publishLinks}. */
     ChangeHashIndex add(int hash, long position) {
         ChangeHashIndex target = linkCount < capacity ? this : copyWithMoreCapacity();
         target.link(hash, position);
@@ -54,14 +58,28 @@ final class ChangeHashIndex {
     private void link(int hash, long position) {
         int link = ++linkCount;
         links[2 * link] = position;
-        links[2 * link + 1] = (long) hash << Integer.SIZE | heads[getBucket(hash)];
-        HEADS.setRelease(heads, getBucket(hash), link);
+        links[2 * link + 1] = (long) hash << Integer.SIZE;
+        if (linkCount - publishedCount == MAX_UNPUBLISHED_COUNT) {
+            publishLinks();
+        }
+    }
+
+    /** Makes all added changes visible to {@link #find}. The cache misses of several buckets then overlap. */
+    void publishLinks() {
+        while (publishedCount < linkCount) {
+            int link = ++publishedCount;
+            int bucket = getBucket(getHash(link));
+            links[2 * link + 1] |= heads[bucket];
+            HEADS.setRelease(heads, bucket, link);
+        }
     }
 
     /** Removes the changes from {@code position} on. No other thread may use the index. */
     void truncate(long position) {
         for (; linkCount > 0 && getPosition(linkCount) >= position; linkCount--) {
-            heads[getBucket(getHash(linkCount))] = getNextLink(linkCount);
+            if (linkCount == publishedCount) {
+                heads[getBucket(getHash(linkCount))] = getNextLink(publishedCount--);
+            }
         }
     }
 

@@ -2,6 +2,9 @@ package io.lockstep.shard.change;
 
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.runtime.work.BackgroundScheduler;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -12,9 +15,17 @@ final class ChangeSorter {
     /** Marks the sort key of a change after which its key changes again. */
     private static final long SUPERSEDED = 1L << 31;
 
+    private static final int PREFIX_WORD_COUNT = 3;
+    private static final int PREFIX_STRIDE = PREFIX_WORD_COUNT + 1;
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
     private final RowChangeCursor change = new RowChangeCursor();
     private long[] sortKeys = {};
-    private long readCount;
+
+    /** By rank, the first words of each key and its length. Reading them from the pages again would miss the CPU cache. */
+    private int[] prefixes = {};
+
+    private long stepCount;
 
     void sort(ChangePage[] pages, long[] positions, int count) {
         sortRanks(pages, positions, count);
@@ -39,18 +50,19 @@ final class ChangeSorter {
     private void sortRanks(ChangePage[] pages, long[] positions, int count) {
         if (sortKeys.length < count) {
             sortKeys = new long[count];
+            prefixes = new int[PREFIX_STRIDE * count];
         }
         for (int rank = 0; rank < count; rank++) {
-            readChange(pages, positions[rank]);
+            BackgroundScheduler.yieldIfDue(++stepCount);
+            ChangePage.readChange(pages, positions[rank], change);
             sortKeys[rank] = toSortKey(StorageKeys.getKeySpace(change), rank);
+            for (int wordIndex = 0; wordIndex < PREFIX_WORD_COUNT; wordIndex++) {
+                prefixes[PREFIX_STRIDE * rank + wordIndex] = readWord(wordIndex * Integer.BYTES);
+            }
+            prefixes[PREFIX_STRIDE * rank + PREFIX_WORD_COUNT] = change.keyLength();
         }
         sortGroups(pages, positions, 0, count, 0);
         change.clear();
-    }
-
-    private void readChange(ChangePage[] pages, long position) {
-        BackgroundScheduler.yieldIfDue(++readCount);
-        ChangePage.readChange(pages, position, change);
     }
 
     /** Sorts {@code sortKeys[from, to)}, and then each group of equal words by the key bytes from {@code depth} on. */
@@ -74,10 +86,10 @@ final class ChangeSorter {
             hasMoreBytes = false;
             for (int index = from; index < to; index++) {
                 int rank = (int) sortKeys[index];
-                readChange(pages, positions[rank]);
-                sortKeys[index] = toSortKey(readWord(depth), rank);
+                BackgroundScheduler.yieldIfDue(++stepCount);
+                sortKeys[index] = toSortKey(getWord(pages, positions, rank, depth), rank);
                 areEqual &= haveEqualWords(sortKeys[from], sortKeys[index]);
-                hasMoreBytes |= change.keyLength() > depth + Integer.BYTES;
+                hasMoreBytes |= prefixes[PREFIX_STRIDE * rank + PREFIX_WORD_COUNT] > depth + Integer.BYTES;
             }
             if (!areEqual) {
                 sortGroups(pages, positions, from, to, depth + Integer.BYTES);
@@ -89,7 +101,18 @@ final class ChangeSorter {
         }
     }
 
+    private int getWord(ChangePage[] pages, long[] positions, int rank, int depth) {
+        if (depth < PREFIX_WORD_COUNT * Integer.BYTES) {
+            return prefixes[PREFIX_STRIDE * rank + depth / Integer.BYTES];
+        }
+        ChangePage.readChange(pages, positions[rank], change);
+        return readWord(depth);
+    }
+
     private int readWord(int depth) {
+        if (depth + Integer.BYTES <= change.keyLength()) {
+            return (int) WORDS.get(change.bytes(), change.keyOffset() + depth);
+        }
         int word = 0;
         for (int index = depth; index < depth + Integer.BYTES; index++) {
             word = word << Byte.SIZE

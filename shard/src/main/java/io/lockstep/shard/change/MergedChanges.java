@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Iterates in key order over the newest change of each key in several views. Creating it charges the work meter. */
 public final class MergedChanges {
+    private static final int PREFETCH_COUNT = 16;
+    private static final int PREFETCHED_BYTES = 64;
+
     /** The remaining range of one sorted run. */
     private static final class Source {
         final ChangePage[] pages;
@@ -18,10 +21,31 @@ public final class MergedChanges {
         /** Whether {@link #change} has been returned or superseded. */
         boolean isConsumed = true;
 
+        /** Keeps the compiler from removing the reads of {@link #prefetchChanges}. */
+        int prefetchedSum;
+
         Source(ChangePage[] pages, long[] positions) {
             this.pages = pages;
             this.positions = positions;
             this.endIndex = positions.length;
+        }
+
+        void advance(boolean isReverse) {
+            if (!isReverse && startIndex % PREFETCH_COUNT == 0) {
+                prefetchChanges();
+            }
+            ChangePage.readChange(pages, positions[isReverse ? --endIndex : startIndex++], change);
+        }
+
+        /** These independent reads miss the CPU cache together, where parsing would wait for one after another. */
+        private void prefetchChanges() {
+            int sum = prefetchedSum;
+            for (int index = startIndex; index < Math.min(endIndex, startIndex + PREFETCH_COUNT); index++) {
+                byte[] array = pages[ChangePage.getPageIndex(positions[index])].array;
+                int offset = ChangePage.getOffset(positions[index]);
+                sum += array[offset] + array[Math.min(offset + PREFETCHED_BYTES, array.length) - 1];
+            }
+            prefetchedSum = sum;
         }
 
         int findLowerBound(byte[] storageKey) {
@@ -76,10 +100,7 @@ public final class MergedChanges {
                 continue;
             }
             if (source.isConsumed) {
-                ChangePage.readChange(
-                        source.pages,
-                        source.positions[isReverse ? --source.endIndex : source.startIndex++],
-                        source.change);
+                source.advance(isReverse);
             }
             int order = first == null ? -1 : (isReverse ? -1 : 1) * RowKey.compareKeys(source.change, first.change);
             source.isConsumed = order == 0;

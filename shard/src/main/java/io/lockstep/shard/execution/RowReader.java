@@ -16,8 +16,14 @@ public interface RowReader extends OverlayScan.Base {
     @Nullable
     ByteSlice get(RowKey key);
 
+    /** Tests a key that probably exists. */
     default boolean contains(RowKey key) {
         return get(key) != null;
+    }
+
+    /** Tests a key that probably does not exist. */
+    default boolean isAbsent(RowKey key) {
+        return get(key) == null;
     }
 
     /** Visits {@code [from, to)} of one key space until the visitor returns false. The visitor must not write. */

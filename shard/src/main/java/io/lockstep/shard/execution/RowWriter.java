@@ -33,7 +33,7 @@ final class RowWriter {
             updateIndexes(table, before, after);
             position = execution.writeSet().put(after.key(), before.stored(), after.stored());
         } else {
-            if (context.rows().get(after.key()) != null) {
+            if (!context.rows().isAbsent(after.key())) {
                 Table definition = table.definition();
                 throw ConstraintErrors.createUniqueViolation(
                         definition,

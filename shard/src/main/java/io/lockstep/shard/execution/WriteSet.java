@@ -200,6 +200,13 @@ public final class WriteSet implements RowReader {
     }
 
     @Override
+    public boolean isAbsent(RowKey key) {
+        return findChange(key) != ChangeBuffer.NOT_FOUND
+                ? !change.hasAfter()
+                : requireNonNull(source).isAbsent(key);
+    }
+
+    @Override
     public void scan(byte[] from, byte[] to, boolean reverse, Predicate<ScannedEntry> visitor) {
         if (isEmpty()) {
             requireNonNull(source).scan(from, to, reverse, visitor);

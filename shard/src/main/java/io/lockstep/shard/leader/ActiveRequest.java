@@ -24,12 +24,14 @@ final class ActiveRequest {
     /** Whether {@link #sizeBytes} counts against the admission limit. */
     boolean admitted;
 
-    private final ResponseCache.ClientRequests client;
+    private final ClientRequests client;
+    private final ClientRequests.Slot slot;
 
-    ActiveRequest(Request message, Address sender, ResponseCache.ClientRequests client) {
+    ActiveRequest(Request message, Address sender, ClientRequests client, ClientRequests.Slot slot) {
         this.message = message;
         this.sender = sender;
         this.client = client;
+        this.slot = slot;
         this.sizeBytes = OVERHEAD_BYTES
                 + (message.operation() instanceof Operation.Execute execute ? estimateBytes(execute) : 0);
     }
@@ -69,13 +71,17 @@ final class ActiveRequest {
         return message.operation() instanceof Operation.Execute execute && execute.mode() != Operation.Mode.READ;
     }
 
+    void allowDuplicate() {
+        client.removeSlot(slot);
+    }
+
     void rememberResult(ShardResult result) {
         if (!takesLocks()) {
-            client.forget(message.sequence());
+            allowDuplicate();
         } else if (isKeptForRetry(result.statements())) {
-            client.finish(message.sequence(), result);
+            slot.result = result;
         } else {
-            client.finish(message.sequence(), createLostResult(result.shardId(), result.index(), result.committed()));
+            slot.result = createLostResult(result.shardId(), result.index(), result.committed());
         }
     }
 }

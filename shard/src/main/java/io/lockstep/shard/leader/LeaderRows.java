@@ -66,12 +66,19 @@ final class LeaderRows implements RowReader {
 
     @Override
     public @Nullable ByteSlice get(RowKey key) {
+
+        ByteSlice cached = cache.get(key.getHash() + cacheEpoch, key.getBytes());
+        return cached != null ? cached : findUncachedRow(key);
+    }
+
+    @Override
+    public boolean isAbsent(RowKey key) {
+        return findUncachedRow(key) == null;
+    }
+
+    private @Nullable ByteSlice findUncachedRow(RowKey key) {
         if (keyFilters.coverage().provesAbsent(key)) {
             return null;
-        }
-        ByteSlice cached = cache.get(key.getHash() + cacheEpoch, key.getBytes());
-        if (cached != null) {
-            return cached;
         }
         return unwrittenChanges.find(key, change) ? change.getAfter(row) : readFromStore(key);
     }

@@ -2,15 +2,11 @@ package io.lockstep.shard.leader;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lockstep.protocol.shard.ShardMessage.Request;
-import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.Address;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that one leader has seen in its term, with their results. Unlike {@link RequestHistory} it includes
@@ -18,45 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResponseCache {
     static final int MAX_CLIENT_COUNT = 16_384;
-
-    /** The requests that one client has not finished with. */
-    static final class ClientRequests {
-        /** A null value marks a running request. */
-        private final Long2ObjectLinkedOpenHashMap<@Nullable ShardResult> results =
-                new Long2ObjectLinkedOpenHashMap<>(4);
-
-        private long lowestPendingSequence;
-
-        @Nullable
-        Address address;
-
-        /** Marks {@code request} as running, or returns false if it is a duplicate. */
-        boolean start(Request request) {
-            lowestPendingSequence = Math.max(lowestPendingSequence, request.lowestPendingSequence());
-            while (!results.isEmpty() && results.firstLongKey() < lowestPendingSequence) {
-                results.removeFirst();
-            }
-            if (request.sequence() < lowestPendingSequence || results.containsKey(request.sequence())) {
-                return false;
-            }
-            results.put(request.sequence(), null);
-            return true;
-        }
-
-        @Nullable
-        ShardResult findResult(long sequence) {
-            return results.get(sequence);
-        }
-
-        void finish(long sequence, ShardResult result) {
-            results.replace(sequence, result);
-        }
-
-        /** Lets a duplicate of the request run. */
-        void forget(long sequence) {
-            results.remove(sequence);
-        }
-    }
 
     private final Long2ObjectLinkedOpenHashMap<ClientRequests> clients = new Long2ObjectLinkedOpenHashMap<>();
     private long term;
@@ -69,7 +26,7 @@ public final class ResponseCache {
             clients.clear();
         }
         completeAfterIndex = lastIndex;
-        clients.values().forEach(client -> client.results.values().removeIf(Objects::isNull));
+        clients.values().forEach(ClientRequests::removeRunningRequests);
     }
 
     /** Returns the index after which every entry's request is known to this cache. */
@@ -92,7 +49,7 @@ public final class ResponseCache {
 
     List<Address> listWaitingClients() {
         return clients.values().stream()
-                .filter(client -> client.results.containsValue(null))
+                .filter(ClientRequests::hasRunningRequest)
                 .map(client -> requireNonNull(client.address))
                 .toList();
     }
@@ -100,7 +57,7 @@ public final class ResponseCache {
     /** A running request is not in the replicated history yet, so forgetting it would let its duplicate run too. */
     private void evictOldestIdleClient() {
         for (Iterator<ClientRequests> candidates = clients.values().iterator(); candidates.hasNext(); ) {
-            if (!candidates.next().results.containsValue(null)) {
+            if (!candidates.next().hasRunningRequest()) {
                 candidates.remove();
                 return;
             }

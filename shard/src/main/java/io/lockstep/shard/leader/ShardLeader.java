@@ -52,19 +52,20 @@ public final class ShardLeader {
     }
 
     public void onRequest(Address sender, Request message) {
-        ResponseCache.ClientRequests client = responses.getClient(
+        ClientRequests client = responses.getClient(
                 message.clientId(), () -> group.lastPosition().index());
         client.address = sender;
-        if (!client.start(message)) {
+        ClientRequests.Slot slot = client.startRequest(message);
+        if (slot == null) {
             ShardResult result = client.findResult(message.sequence());
             if (result != null) {
                 services.responses.send(sender, term, message.sequence(), result);
             }
             return;
         }
-        ActiveRequest request = new ActiveRequest(message, sender, client);
+        ActiveRequest request = new ActiveRequest(message, sender, client, slot);
         if (message.operation() instanceof Operation.Execute execute && PlanCache.hasLargePlans(execute)) {
-            compilePlansOffLoop(request, client, execute);
+            compilePlansOffLoop(request, execute);
             return;
         }
         List<CompiledPlan> plans;
@@ -76,21 +77,20 @@ public final class ShardLeader {
             respond(request, ShardResult.ofError(state.shardId(), e.error()));
             return;
         }
-        startRequest(request, client, plans);
+        startRequest(request, plans);
     }
 
     public void onCancelRequest(ShardMessage.CancelRequest message) {
         log.costlyRequests().onCancelRequest(message);
     }
 
-    private void compilePlansOffLoop(
-            ActiveRequest request, ResponseCache.ClientRequests client, Operation.Execute execute) {
+    private void compilePlansOffLoop(ActiveRequest request, Operation.Execute execute) {
         var _ = Computation.start(
                 services.loop,
                 () -> PlanCache.compilePlans(execute),
                 compiled -> {
                     if (!log.isClosed()) {
-                        startRequest(request, client, services.plans.resolve(execute, compiled));
+                        startRequest(request, services.plans.resolve(execute, compiled));
                     }
                 },
                 failure -> {
@@ -104,11 +104,10 @@ public final class ShardLeader {
                 });
     }
 
-    private void startRequest(
-            ActiveRequest request, ResponseCache.ClientRequests client, @Nullable List<CompiledPlan> plans) {
+    private void startRequest(ActiveRequest request, @Nullable List<CompiledPlan> plans) {
         Request message = request.message;
         if (plans == null) {
-            client.forget(message.sequence());
+            request.allowDuplicate();
             services.endpoint.send(request.sender, new ShardMessage.UnknownPlan(state.shardId(), message.sequence()));
         } else if (!answerFromHistory(request) && admit(request)) {
             dispatch(request, plans);

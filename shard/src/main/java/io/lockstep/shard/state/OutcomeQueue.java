@@ -18,6 +18,8 @@ final class OutcomeQueue {
     private final ByteWriter outcomes = new ByteWriter();
 
     private int startOffset;
+    private int sizeBytes;
+    private long maxSequence;
 
     /** Whether the store has another content. */
     boolean isChanged;
@@ -31,11 +33,23 @@ final class OutcomeQueue {
         outcomes.writeLong(sequence);
         outcomes.writeLong(index);
         outcomes.writeLengthPrefixed(requestRecord.array(), requestRecord.offset(), requestRecord.length());
+        maxSequence = Math.max(maxSequence, sequence);
+        sizeBytes += OUTCOME_OVERHEAD_BYTES + requestRecord.length();
         return OUTCOME_OVERHEAD_BYTES + requestRecord.length();
     }
 
-    long getFirstSequence() {
-        return createReader().readLong();
+    /** Removes outcomes from the start while their sequence is below {@code sequence}, and returns their size. */
+    int removeBelow(long sequence) {
+        int previousBytes = sizeBytes;
+        if (maxSequence < sequence) {
+            startOffset = outcomes.size();
+            sizeBytes = 0;
+            compact();
+        }
+        while (!isEmpty() && createReader().readLong() < sequence) {
+            var _ = removeFirst();
+        }
+        return previousBytes - sizeBytes;
     }
 
     long getFirstIndex() {
@@ -53,6 +67,7 @@ final class OutcomeQueue {
         if (2 * startOffset >= outcomes.size()) {
             compact();
         }
+        sizeBytes -= OUTCOME_OVERHEAD_BYTES + recordBytes;
         return OUTCOME_OVERHEAD_BYTES + recordBytes;
     }
 

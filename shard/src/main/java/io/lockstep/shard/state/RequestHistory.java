@@ -85,9 +85,7 @@ public final class RequestHistory {
             outcomes = new OutcomeQueue();
             clients.put(request.clientId(), outcomes);
         }
-        while (!outcomes.isEmpty() && outcomes.getFirstSequence() < request.lowestPendingSequence()) {
-            sizeBytes -= outcomes.removeFirst();
-        }
+        sizeBytes -= outcomes.removeBelow(request.lowestPendingSequence());
         sizeBytes += outcomes.addLast(request.sequence(), index, requestRecord);
         if (!outcomes.isChanged) {
             outcomes.isChanged = true;

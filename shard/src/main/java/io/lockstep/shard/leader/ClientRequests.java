@@ -1,0 +1,113 @@
+package io.lockstep.shard.leader;
+
+import io.lockstep.protocol.shard.ShardMessage;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.runtime.Address;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The requests that one client has not finished with, in a list by sequence. They almost always arrive in that order. */
+final class ClientRequests {
+    /** One request. Changing it has no effect once it has left the list. */
+    static final class Slot {
+        private final long sequence;
+        private @Nullable Slot previous;
+        private @Nullable Slot next;
+
+        /** Null while the request runs. */
+        @Nullable
+        ShardResult result;
+
+        private Slot(long sequence) {
+            this.sequence = sequence;
+        }
+    }
+
+    @Nullable
+    Address address;
+
+    private @Nullable Slot first;
+    private @Nullable Slot last;
+    private @Nullable Slot searchStart;
+    private long lowestPendingSequence;
+
+    /** Marks {@code request} as running, or returns null if it is a duplicate. */
+    @Nullable
+    Slot startRequest(ShardMessage.Request request) {
+        lowestPendingSequence = Math.max(lowestPendingSequence, request.lowestPendingSequence());
+        while (first != null && first.sequence < lowestPendingSequence) {
+            removeSlot(first);
+        }
+        if (request.sequence() < lowestPendingSequence) {
+            return null;
+        }
+        Slot previous = findFloor(request.sequence());
+        if (previous != null && previous.sequence == request.sequence()) {
+            return null;
+        }
+        Slot slot = new Slot(request.sequence());
+        linkSlots(slot, previous == null ? first : previous.next);
+        linkSlots(previous, slot);
+        return slot;
+    }
+
+    @Nullable
+    ShardResult findResult(long sequence) {
+        Slot slot = sequence < lowestPendingSequence ? null : findFloor(sequence);
+        return slot != null && slot.sequence == sequence ? slot.result : null;
+    }
+
+    /** Lets a duplicate of the request run. */
+    void removeSlot(Slot slot) {
+        if (slot.previous != null || slot.equals(first)) {
+            linkSlots(slot.previous, slot.next);
+            slot.previous = null;
+            slot.next = null;
+            if (slot.equals(searchStart)) {
+                searchStart = null;
+            }
+        }
+    }
+
+    void removeRunningRequests() {
+        streamRunningRequests().toList().forEach(this::removeSlot);
+    }
+
+    boolean hasRunningRequest() {
+        return streamRunningRequests().findAny().isPresent();
+    }
+
+    private Stream<Slot> streamRunningRequests() {
+        return Stream.iterate(first, Objects::nonNull, slot -> slot.next).filter(slot -> slot.result == null);
+    }
+
+    /** Returns the last slot whose sequence is at most {@code sequence}. */
+    private @Nullable Slot findFloor(long sequence) {
+        if (last == null || last.sequence <= sequence) {
+            return last;
+        }
+        // A client repeats its pending requests in order, so each search continues the previous one.
+        Slot slot = searchStart != null && searchStart.sequence <= sequence ? searchStart : null;
+        for (Slot next = slot == null ? first : slot.next;
+                next != null && next.sequence <= sequence;
+                next = next.next) {
+            slot = next;
+        }
+        searchStart = slot;
+        return slot;
+    }
+
+    private void linkSlots(@Nullable Slot previous, @Nullable Slot next) {
+        if (previous == null) {
+            first = next;
+        } else {
+            previous.next = next;
+        }
+        if (next == null) {
+            last = previous;
+        } else {
+            next.previous = previous;
+        }
+    }
+}
