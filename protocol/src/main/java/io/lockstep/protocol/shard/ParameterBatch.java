@@ -70,8 +70,29 @@ public final class ParameterBatch {
 
     /** Returns the distinct keys in ascending order. */
     public List<byte[]> listShardKeys() {
-        return ImmutableSortedSet.<byte[]>copyOf(
-                        Arrays::compareUnsigned, PackedRows.splitLazily(shardKeys.toByteArray()))
+        byte[][] keys = PackedRows.splitLazily(shardKeys.toByteArray()).toArray(byte[][]::new);
+        return ImmutableSortedSet.<byte[]>copyOf(Arrays::compareUnsigned, presortKeys(keys))
                 .asList();
+    }
+
+    /** Orders {@code keys} by the four bytes after their common prefix, which leaves a full sort few comparisons. */
+    private static List<byte[]> presortKeys(byte[][] keys) {
+        int prefixLength = keys.length == 0 ? 0 : keys[0].length;
+        for (byte[] key : keys) {
+            int mismatch = Arrays.mismatch(keys[0], key);
+            prefixLength = mismatch < 0 ? prefixLength : Math.min(prefixLength, mismatch);
+        }
+        long[] wordsAndIndexes = new long[keys.length];
+        for (int index = 0; index < keys.length; index++) {
+            long word = 0;
+            for (int offset = prefixLength; offset < prefixLength + Integer.BYTES; offset++) {
+                word = word << Byte.SIZE | (offset < keys[index].length ? keys[index][offset] & 0xFF : 0);
+            }
+            wordsAndIndexes[index] = word << (Integer.SIZE - 1) | index;
+        }
+        Arrays.sort(wordsAndIndexes);
+        byte[][] sorted = new byte[keys.length][];
+        Arrays.setAll(sorted, rank -> keys[(int) (wordsAndIndexes[rank] & Integer.MAX_VALUE)]);
+        return Arrays.asList(sorted);
     }
 }
