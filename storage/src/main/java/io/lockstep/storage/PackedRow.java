@@ -76,6 +76,14 @@ public final class PackedRow {
         return locatedCount;
     }
 
+    /** Returns whether the row has at least {@code count} fields, and locates no further ones. */
+    public boolean hasFields(int count) {
+        if (locatedCount < count) {
+            locateFields(count);
+        }
+        return locatedCount >= count;
+    }
+
     /** Returns the offset of a field's tag in {@link #array}. */
     public int getFieldOffset(int index) {
         if (index >= locatedCount) {

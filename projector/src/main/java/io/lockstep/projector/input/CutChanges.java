@@ -22,7 +22,7 @@ final class CutChanges {
     private static final Logger LOG = LoggerFactory.getLogger(CutChanges.class);
 
     /** Allows for the {@link ChangeList} of an entry with narrow rows. */
-    private static final int HEAP_BYTES_PER_ENTRY_BYTE = 4;
+    private static final int HEAP_BYTES_PER_ENTRY_BYTE = 3;
 
     private static final int OVERHEAD_BYTES = 256;
 

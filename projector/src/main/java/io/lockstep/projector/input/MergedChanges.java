@@ -145,7 +145,6 @@ final class MergedChanges {
 
     private void readRemovedChange(RowChange target) {
         ByteReader value = new ByteReader(heldChanges.array(), heldChanges.valueOffset(), heldChanges.valueLength());
-        target.clear();
         target.bytes = heldChanges.array();
         target.keyOffset = heldChanges.keyOffset();
         target.keyLength = heldChanges.keyLength();

@@ -1,7 +1,5 @@
 package io.lockstep.projector.input;
 
-import io.lockstep.storage.PackedRow;
-import org.jspecify.annotations.Nullable;
 
 /** A reusable reference to one change of a table row, whose key and images lie in one array. */
 final class RowChange {
@@ -18,17 +16,8 @@ final class RowChange {
     int afterOffset;
     int afterLength;
 
-    /** Cursors that all readers of the change share, so that only the first locates its fields. They start empty. */
-    @Nullable
-    PackedRow sharedBefore;
-
-    @Nullable
-    PackedRow sharedAfter;
-
     /** Releases the array, which may be large. */
     void clear() {
         bytes = NO_BYTES;
-        sharedBefore = null;
-        sharedAfter = null;
     }
 }

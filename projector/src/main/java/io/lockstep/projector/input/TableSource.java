@@ -18,12 +18,13 @@ final class TableSource extends Operator {
     /** The values, up to the last used column, for the rows that were written before a column was added. */
     private final PackedRow missingValues;
 
+    private final int requiredFieldCount;
     private final InitialScan scan;
     private final TableChanges changes;
     private final MergedChanges mergedChanges;
     private final RowChange change = new RowChange();
-    private final PackedRow ownBefore = new PackedRow();
-    private final PackedRow ownAfter = new PackedRow();
+    private final PackedRow beforeCursor = new PackedRow();
+    private final PackedRow afterCursor = new PackedRow();
     private ByteReader page = NO_PAGE;
     private boolean isMerging;
     private @Nullable PackedRow pendingInsertion;
@@ -40,8 +41,9 @@ final class TableSource extends Operator {
         this.scan = scan;
         this.changes = changes;
         this.mergedChanges = mergedChanges;
+        requiredFieldCount = Arrays.stream(usedColumns).max().orElse(-1) + 1;
         missingValues = PackedRow.of(table.columns().stream()
-                .limit(Arrays.stream(usedColumns).max().orElse(-1) + 1L)
+                .limit(requiredFieldCount)
                 .map(column -> column.missingValue())
                 .toArray());
     }
@@ -85,8 +87,8 @@ final class TableSource extends Operator {
             return result;
         }
         change.clear();
-        ownBefore.clear();
-        ownAfter.clear();
+        beforeCursor.clear();
+        afterCursor.clear();
         return pause(result);
     }
 
@@ -100,8 +102,8 @@ final class TableSource extends Operator {
             if (context.shouldYield() || !(isMerging ? mergedChanges.poll(change) : changes.poll(change))) {
                 return isMerging && mergedChanges.isComplete() ? endStep() : PollResult.PENDING;
             }
-            PackedRow before = wrapImage(change.sharedBefore, ownBefore, change.beforeOffset, change.beforeLength);
-            PackedRow after = wrapImage(change.sharedAfter, ownAfter, change.afterOffset, change.afterLength);
+            PackedRow before = wrapImage(beforeCursor, change.beforeOffset, change.beforeLength);
+            PackedRow after = wrapImage(afterCursor, change.afterOffset, change.afterLength);
             if (before == null && after != null) {
                 return emit(after, 1);
             }
@@ -113,17 +115,15 @@ final class TableSource extends Operator {
         return endStep();
     }
 
-    private @Nullable PackedRow wrapImage(@Nullable PackedRow sharedRow, PackedRow ownRow, int offset, int length) {
-        if (length == RowChange.ABSENT) {
-            return null;
-        }
+    private @Nullable PackedRow wrapImage(PackedRow cursor, int offset, int length) {
+        return length == RowChange.ABSENT ? null : wrapRow(cursor, change.bytes, offset, length);
+    }
+
+    private PackedRow wrapRow(PackedRow cursor, byte[] array, int offset, int length) {
         context.countBytes(length);
-        if (sharedRow != null && sharedRow.length() != length) {
-            sharedRow.wrap(change.bytes, offset, length);
-        }
-        return sharedRow != null && sharedRow.fieldCount() >= missingValues.fieldCount()
-                ? sharedRow
-                : ownRow.wrap(change.bytes, offset, length, missingValues);
+        return cursor.wrapLazily(array, offset, length).hasFields(requiredFieldCount)
+                ? cursor
+                : cursor.wrap(array, offset, length, missingValues);
     }
 
     private boolean differInUsedColumn(PackedRow before, PackedRow after) {
@@ -157,7 +157,6 @@ final class TableSource extends Operator {
             return PollResult.PENDING;
         }
         int length = page.readVarInt();
-        context.countBytes(length);
-        return emit(ownAfter.wrap(page.array(), page.skip(length), length, missingValues), 1);
+        return emit(wrapRow(afterCursor, page.array(), page.skip(length), length), 1);
     }
 }

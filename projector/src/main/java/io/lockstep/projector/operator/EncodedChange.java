@@ -16,8 +16,12 @@ public final class EncodedChange {
     /** Between projectors, the bits of the channel field above these hold the view partition plus one. */
     private static final int CHANNEL_BITS = 14;
 
+    private static final byte[] NO_VALUE = {};
+
     private final ByteWriter key = new ByteWriter();
-    private final ByteWriter value = new ByteWriter();
+    private byte[] valueArray = NO_VALUE;
+    private int valueOffset;
+    private int valueLength;
     private int viewPartition;
     private int channel;
     private long weight;
@@ -26,25 +30,39 @@ public final class EncodedChange {
 
     /** Starts the next change, with an empty key and value. */
     public void reset(int newViewPartition, int newChannel, long newWeight) {
-        resetKeepingValue(newViewPartition, newChannel, newWeight);
-        value.reset();
-    }
-
-    /** Like {@link #reset}, for a change whose value has been written first. */
-    void resetKeepingValue(int newViewPartition, int newChannel, long newWeight) {
         viewPartition = newViewPartition;
         channel = Objects.checkIndex(newChannel, 1 << CHANNEL_BITS);
         weight = newWeight;
         sharedPayload = null;
         key.reset();
+ setValue(NO_VALUE);
     }
 
     public ByteWriter key() {
         return key;
     }
 
-    public ByteWriter value() {
-        return value;
+    public void setValue(byte[] value) {
+        setValue(value, 0, value.length);
+    }
+
+    /** Refers to a range, which must not change until the sink has returned. */
+    public void setValue(byte[] array, int offset, int length) {
+        valueArray = array;
+        valueOffset = offset;
+        valueLength = length;
+    }
+
+    public byte[] valueArray() {
+        return valueArray;
+    }
+
+    public int valueOffset() {
+        return valueOffset;
+    }
+
+    public int valueLength() {
+        return valueLength;
     }
 
     public long weight() {
@@ -70,10 +88,7 @@ public final class EncodedChange {
         ChangeFormat.writeChange(
                 payload,
                 encodeChannel(includesViewPartition),
-                key.array(),
-                key.size(),
-                value.array(),
-                value.size(),
+key, valueArray, valueOffset, valueLength,
                 weight);
     }
 
@@ -81,13 +96,13 @@ public final class EncodedChange {
     public void readFrom(ChangeReader reader) {
         reset((reader.channel() >>> CHANNEL_BITS) - 1, reader.channel() % (1 << CHANNEL_BITS), reader.weight());
         key.writeBytes(reader.payload(), reader.keyOffset(), reader.keyLength());
-        value.writeBytes(reader.payload(), reader.valueOffset(), reader.valueLength());
+        setValue(reader.payload(), reader.valueOffset(), reader.valueLength());
     }
 
     /** Ends a use of the buffer, and frees the capacity that a large change needed. */
     public void trim() {
         key.resetAndTrim();
-        value.resetAndTrim();
+        setValue(NO_VALUE);
         sharedPayload = null;
     }
 
@@ -95,7 +110,7 @@ public final class EncodedChange {
     public byte[] toPayload(boolean includesViewPartition) {
         int encodedChannel = encodeChannel(includesViewPartition);
         if (sharedPayload == null || encodedChannel != sharedChannel) {
-            sharedPayload = ChangeFormat.encodeChange(encodedChannel, key, value, weight);
+            sharedPayload = ChangeFormat.encodeChange(encodedChannel, key, valueArray, valueOffset, valueLength, weight);
             sharedChannel = encodedChannel;
         }
         return sharedPayload;

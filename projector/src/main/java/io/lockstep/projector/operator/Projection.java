@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Expressions that compute one packed row from another. Each run of adjacent input columns is a single copy. */
+/** Expressions that compute one packed row from another. Each run of adjacent input columns is one copy, and a sole run is not copied. */
 public final class Projection {
     /** Evaluates {@code expression}, or without one copies the input columns from {@code fromColumn} to before {@code toColumn}. */
     private record Part(@Nullable PackedExpression expression, int fromColumn, int toColumn) {}
@@ -36,6 +36,12 @@ public final class Projection {
     }
 
     PackedRow computeRow(PackedRow input, PackedContext evaluation, RowBuffer output, StepContext context) {
+        if (parts.length == 1 && parts[0].expression() == null) {
+            int lastColumn = parts[0].toColumn() - 1;
+            int end = input.getFieldOffset(lastColumn) + input.getFieldLength(lastColumn);
+            int start = input.getFieldOffset(parts[0].fromColumn());
+            return output.row().wrapLazily(input.array(), start, end - start);
+        }
         ByteWriter fields = output.startRow();
         for (Part part : parts) {
             PackedExpression expression = part.expression();

@@ -6,16 +6,8 @@ import io.lockstep.storage.PackedRow;
 
 /** A reusable buffer for a row that an operator builds or holds. */
 public final class RowBuffer {
-    private final ByteWriter fields;
+    private final ByteWriter fields = new ByteWriter();
     private final PackedRow row = new PackedRow();
-
-    public RowBuffer() {
-        this(new ByteWriter());
-    }
-
-    RowBuffer(ByteWriter fields) {
-        this.fields = fields;
-    }
 
     /** Discards the previous row, and returns the writer for the fields of the next. */
     public ByteWriter startRow() {
@@ -38,7 +30,7 @@ public final class RowBuffer {
 
     /** Returns whether this row has the same bytes as {@code other}. */
     public boolean isIdentical(PackedRow other) {
-        return ByteRanges.areEqual(row.array(), 0, row.length(), other.array(), other.offset(), other.length());
+        return ByteRanges.areEqual(row.array(), row.offset(), row.length(), other.array(), other.offset(), other.length());
     }
 
     /** Frees the capacity that a wide row needed. */

@@ -34,8 +34,7 @@ public final class SpineEncoder extends Operator {
     private final Consumer<EncodedChange> sink;
     private final EncodedChange change = new EncodedChange();
 
-    /** Builds the spine row as the value of {@link #change}. */
-    private final RowBuffer spineRow = new RowBuffer(change.value());
+    private final RowBuffer spineRow = new RowBuffer();
 
     private final RowEvaluation<Outcome> evaluation;
 
@@ -95,17 +94,21 @@ public final class SpineEncoder extends Operator {
     }
 
     private void sendRow(@Nullable SqlError error) {
-        change.resetKeepingValue(
-                viewPartition.applyAsInt(spineRow.row()),
+        PackedRow row = spineRow.row();
+ context.checkValueSize("a row of the view", row.length());
+        change.reset(
+                viewPartition.applyAsInt(row),
                 error == null ? ChangeFormat.SPINE_CHANNEL : ChangeFormat.ERROR_CHANNEL,
                 input.weight());
-        keyEncoder.writeKey(change.key(), spineRow.row());
+        keyEncoder.writeKey(change.key(), row);
         if (change.key().size() > ChangeFormat.MAX_KEY_BYTES) {
             context.emitLongKeyError(input.weight());
             return;
         }
-        if (error != null) {
-            spineRow.startRow().writeBytes(ChangeFormat.ERROR_CODEC.encode(error));
+if (error == null) {
+ change.setValue(row.array(), row.offset(), row.length());
+ } else {
+ change.setValue(ChangeFormat.ERROR_CODEC.encode(error));
         }
         sink.accept(change);
     }

@@ -369,6 +369,7 @@ private void finishComputation() { stepRunningNanos = getStepRunningNanos(); com
             if (isInStep && !drainRoot()) {
                 return isSliceOver ? Outcome.YIELDED : Outcome.WAITING;
             }
+            output.completeCuts(stepCut);
             lastActiveCut = isInStep ? stepCut : lastActiveCut;
             isInStep = false;
             stepRunningNanos = 0;
@@ -376,7 +377,6 @@ private void finishComputation() { stepRunningNanos = getStepRunningNanos(); com
                 sharedWatermark.onMemberAdvanced(completedCut, stepCut);
             }
             completedCut = stepCut;
-            output.completeCuts(stepCut);
         }
         return Outcome.YIELDED;
     }

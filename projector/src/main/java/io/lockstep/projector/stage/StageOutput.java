@@ -86,14 +86,14 @@ public final class StageOutput {
 
     void writeRow(PackedRow row, long weight) {
         buffer.reset(EncodedChange.ALL_PARTITIONS, ChangeFormat.SPINE_CHANNEL, weight);
-        buffer.value().writeBytes(row.array(), row.offset(), row.length());
+        buffer.setValue(row.array(), row.offset(), row.length());
         write(buffer, routing.rowDestination().applyAsInt(row));
         buffer.trim();
     }
 
     void writeError(SqlError error, long weight) {
         buffer.reset(EncodedChange.ALL_PARTITIONS, ChangeFormat.ERROR_CHANNEL, weight);
-        buffer.value().writeBytes(ChangeFormat.ERROR_CODEC.encode(error));
+        buffer.setValue(ChangeFormat.ERROR_CODEC.encode(error));
         write(buffer, routing.errorDestination());
     }
 
@@ -150,7 +150,7 @@ public final class StageOutput {
 
     private void write(EncodedChange change, int destination) {
         int endIndex = destination == EncodedChange.ALL_PARTITIONS ? logs.length : destination + 1;
-        boolean isLarge = change.value().size() >= LargeArrays.MIN_BYTES;
+        boolean isLarge = change.valueLength() >= LargeArrays.MIN_BYTES;
         for (int i = Math.max(destination, 0); i < endIndex; i++) {
             if (!logs[i].isCutOpen()) {
                 openLogs.add(logs[i]);

@@ -31,31 +31,33 @@ public final class ChangeFormat {
     private ChangeFormat() {}
 
     public static void writeChange(ByteWriter payload, int channel, byte[] key, byte[] value, long weight) {
-        writeChange(payload, channel, key, key.length, value, value.length, weight);
+        ByteWriter encodedKey = new ByteWriter(key.length);
+        encodedKey.writeBytes(key);
+        writeChange(payload, channel, encodedKey, value, 0, value.length, weight);
     }
 
-    /** Writes a change whose key and value are prefixes of the given arrays. */
+    /** Writes a change whose value is a range of {@code value}. */
     public static void writeChange(
-            ByteWriter payload, int channel, byte[] key, int keyLength, byte[] value, int valueLength, long weight) {
+            ByteWriter payload, int channel, ByteWriter key, byte[] value, int valueOffset, int valueLength, long weight) {
         payload.writeVarInt(channel);
-        payload.writeVarInt(keyLength);
-        payload.appendBytes(key, 0, keyLength);
+        payload.writeVarInt(key.size());
+        payload.appendBytes(key.array(), 0, key.size());
         payload.writeVarInt(valueLength);
-        payload.appendBytes(value, 0, valueLength);
+        payload.appendBytes(value, valueOffset, valueLength);
         payload.writeSignedVarLong(weight);
     }
 
     /** Returns a payload of one change, which it copies only once. */
-    public static byte[] encodeChange(int channel, ByteWriter key, ByteWriter value, long weight) {
+    public static byte[] encodeChange(int channel, ByteWriter key, byte[] value, int valueOffset, int valueLength, long weight) {
         ByteWriter header = new ByteWriter();
         header.writeVarInt(channel);
         header.writeLengthPrefixed(key.array(), 0, key.size());
-        header.writeVarInt(value.size());
+        header.writeVarInt(valueLength);
         ByteWriter trailer = new ByteWriter();
         trailer.writeSignedVarLong(weight);
-        return ByteBuffer.wrap(new byte[header.size() + value.size() + trailer.size()])
+        return ByteBuffer.wrap(new byte[header.size() + valueLength + trailer.size()])
                 .put(header.array(), 0, header.size())
-                .put(value.array(), 0, value.size())
+                .put(value, valueOffset, valueLength)
                 .put(trailer.array(), 0, trailer.size())
                 .array();
     }

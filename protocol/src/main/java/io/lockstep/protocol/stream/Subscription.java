@@ -303,6 +303,7 @@ public final class Subscription {
                 && !nodesWithoutPosition.isEmpty()
                 && (++notRetainedTicks > NOT_RETAINED_TIMEOUT_TICKS
                         || nodesWithoutPosition.containsAll(producerNodeIds.get()))) {
+            leaveWatermark();
             close();
             listener.onPositionNotRetained();
             return;

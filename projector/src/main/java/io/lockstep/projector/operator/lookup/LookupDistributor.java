@@ -98,7 +98,7 @@ public final class LookupDistributor extends Operator {
 
     private void holdChange(EncodedChange change) {
         heldChanges.remove(change.key().array(), 0, change.key().size());
-        if (CHANGE_OVERHEAD_BYTES + change.key().size() + change.value().size() > MAX_HELD_BYTES) {
+        if (CHANGE_OVERHEAD_BYTES + change.key().size() + change.valueLength() > MAX_HELD_BYTES) {
             while (heldChanges.size() > 0) {
                 applyOldestChange();
             }
@@ -106,7 +106,7 @@ public final class LookupDistributor extends Operator {
             return;
         }
         ByteWriter value = heldChanges.add(change.key().array(), 0, change.key().size());
-        value.appendBytes(change.value().array(), 0, change.value().size());
+        value.appendBytes(change.valueArray(), change.valueOffset(), change.valueLength());
         value.writeBoolean(change.weight() > 0);
         heldChanges.finishEntry();
         while (heldChanges.getContentBytes() + heldChanges.size() * (CHANGE_OVERHEAD_BYTES - 1) > MAX_HELD_BYTES) {
@@ -121,14 +121,14 @@ public final class LookupDistributor extends Operator {
         boolean isPresent = array[heldChanges.valueOffset() + rowLength] != 0;
         output.reset(EncodedChange.ALL_PARTITIONS, channels[lookupIndex], isPresent ? 1 : -1);
         output.key().appendBytes(array, heldChanges.keyOffset(), heldChanges.keyLength());
-        output.value().appendBytes(array, heldChanges.valueOffset(), rowLength);
+        output.setValue(array, heldChanges.valueOffset(), rowLength);
         applyChange(output);
         output.trim();
     }
 
     private void applyChange(EncodedChange change) {
         key.moveTo(change.key());
-        if (key.setRow(lookupIndex, change.weight() > 0 ? change.value() : null)) {
+        if (key.setRow(lookupIndex, change)) {
             key.collectPartitions(partitions);
             for (int i = 0; i < partitions.size(); i++) {
                 change.setViewPartition(partitions.getInt(i));
@@ -147,7 +147,7 @@ public final class LookupDistributor extends Operator {
         int transition = key.addReferences(partition, weight);
         for (int lookup = 0; transition != 0 && lookup < channels.length; lookup++) {
             output.reset(partition, channels[lookup], transition);
-            if (key.copyRow(lookup, transition > 0 ? output.value() : null)) {
+            if (key.findRow(lookup, transition > 0 ? output : null)) {
                 keyEncoder.writeKey(output.key(), row);
                 sink.accept(output);
             }

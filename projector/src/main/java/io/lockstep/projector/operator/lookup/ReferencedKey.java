@@ -1,5 +1,7 @@
 package io.lockstep.projector.operator.lookup;
 
+import io.lockstep.projector.operator.EncodedChange;
+import io.lockstep.runtime.codec.ByteRanges;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.projector.state.StageState;
@@ -38,8 +40,8 @@ final class ReferencedKey {
         keys.find(buffer, record);
     }
 
-    /** Returns whether {@code lookup} has a row, and appends it to {@code output} unless that is null. */
-    boolean copyRow(int lookup, @Nullable ByteWriter output) {
+    /** Returns whether {@code lookup} has a row, and makes it the value of {@code output} unless that is null. */
+    boolean findRow(int lookup, @Nullable EncodedChange output) {
         if (record.isEmpty()) {
             return false;
         }
@@ -47,14 +49,15 @@ final class ReferencedKey {
         boolean isPresent = value.readBoolean();
         if (isPresent && output != null) {
             int length = value.readVarInt();
-            output.appendBytes(value.array(), value.position(), length);
+            output.setValue(value.array(), value.position(), length);
         }
         return isPresent;
     }
 
-    /** Replaces or, if {@code row} is null, deletes the row of {@code lookup}. Returns whether that changed it. */
-    boolean setRow(int lookup, @Nullable ByteWriter row) {
-        if (record.isEmpty() && row == null) {
+    /** Replaces or deletes the row of {@code lookup}. Returns whether that changed it. */
+    boolean setRow(int lookup, EncodedChange change) {
+ boolean isDeletion = change.weight() < 0;
+        if (record.isEmpty() && isDeletion) {
             return false;
         }
         initializeIfEmpty();
@@ -62,20 +65,20 @@ final class ReferencedKey {
         int start = value.position();
         boolean isPresent = value.readBoolean();
         int rowOffset = value.skip(isPresent ? value.readVarInt() : 0);
-        if (row == null
+        if (isDeletion
                 ? !isPresent
-                : isPresent && Arrays.equals(value.array(), rowOffset, value.position(), row.array(), 0, row.size())) {
+                : isPresent && ByteRanges.areEqual(value.array(), rowOffset, value.position() - rowOffset, change.valueArray(), change.valueOffset(), change.valueLength())) {
             return false;
         }
         buffer.reset();
-        buffer.writeBoolean(row != null);
-        if (row == null) {
+        buffer.writeBoolean(!isDeletion);
+        if (isDeletion) {
             replaceRange(start, value.position(), 0);
             deleteIfUnused();
         } else {
-            buffer.writeVarInt(row.size());
-            int offset = replaceRange(start, value.position(), row.size());
-            System.arraycopy(row.array(), 0, record.bytes(), offset, row.size());
+            buffer.writeVarInt(change.valueLength());
+            int offset = replaceRange(start, value.position(), change.valueLength());
+            System.arraycopy(change.valueArray(), change.valueOffset(), record.bytes(), offset, change.valueLength());
         }
         return true;
     }
