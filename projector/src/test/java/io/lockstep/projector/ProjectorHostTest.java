@@ -74,6 +74,7 @@ class ProjectorHostTest {
     @Test
     void framesEqualThoseOfTheLastRelease() {
         var fixture = new ProjectorFixture(1, LARGE_MEMORY_BYTES);
+        fixture.compilerVersion = 2;
         var rowGenerator = new Simulation(1);
         changeRandomRows(fixture, rowGenerator, 300, 600);
         IntStream.range(1000, 19_000).forEach(id -> fixture.upsertRow("c", id * 7919L % 100_003, 9L, "1.5", null));
@@ -186,6 +187,17 @@ class ProjectorHostTest {
         fixture.assertViewsAreExact();
         assertThat(factorised.countChanges()).isEqualTo(1000 + 1 + 1);
         assertThat(flat.countChanges()).isEqualTo(1000 + 2 * 1000);
+    }
+
+    @Test
+    void fanOutReplacesOneRowAtATime() {
+        var fixture = new ProjectorFixture(1, LARGE_MEMORY_BYTES);
+        insertFanOut(fixture, 1000);
+        var flat = fixture.createView(JOIN, true, 2, 1);
+        fixture.upsertRow("b", 1, null, null, "new");
+        fixture.assertViewsAreExact();
+
+        assertThat(flat.partitions().getFirst().adjacentUpdateCount()).isEqualTo(1000);
     }
 
     @Test

@@ -39,6 +39,8 @@ final class ViewModel implements StreamSubscriber.Listener {
     private long appliedCut;
     private long changeCount;
     private long frameHash;
+    private long previousWeight;
+    private long adjacentUpdateCount;
 
     ViewModel(Dataflow dataflow, int viewPartition, StreamSubscriber subscriber) {
         DataflowDefinition definition = dataflow.definition();
@@ -59,6 +61,11 @@ final class ViewModel implements StreamSubscriber.Listener {
     /** Returns a hash of all frames with changes, and of their positions. */
     long frameHash() {
         return frameHash;
+    }
+
+    /** Returns how many insertions directly followed a retraction. */
+    long adjacentUpdateCount() {
+        return adjacentUpdateCount;
     }
 
     long changeCount() {
@@ -101,6 +108,8 @@ final class ViewModel implements StreamSubscriber.Listener {
     }
 
     private void applyChange(ChangeReader change) {
+        adjacentUpdateCount += previousWeight < 0 && change.weight() > 0 ? 1 : 0;
+        previousWeight = change.weight();
         if (change.channel() >= ChangeFormat.FIRST_LOOKUP_CHANNEL) {
             lookups.get(change.channel() - ChangeFormat.FIRST_LOOKUP_CHANNEL)
                     .compute(

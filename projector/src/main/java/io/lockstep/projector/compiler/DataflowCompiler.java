@@ -50,22 +50,16 @@ public final class DataflowCompiler {
     private final FragmentBuilder builder;
     private final PlanCompiler plans;
 
-    private DataflowCompiler(IndexLayout layout, int partitionCount, int viewPartitionCount, int shardCount) {
-        this.layout = layout;
-        this.partitionCount = partitionCount;
-        this.viewPartitionCount = viewPartitionCount;
-        builder = new FragmentBuilder(partitionCount, shardCount);
+    private DataflowCompiler(DataflowDefinition definition) {
+        layout = definition.planLayout();
+        partitionCount = definition.projectorPartitions();
+        viewPartitionCount = definition.viewPartitions();
+        builder = new FragmentBuilder(definition);
         plans = new PlanCompiler(builder);
     }
 
     public static List<CompiledStage> compile(DataflowDefinition definition) {
-        IndexLayout layout = definition.planLayout();
-        return new DataflowCompiler(
-                        layout,
-                        definition.projectorPartitions(),
-                        definition.viewPartitions(),
-                        definition.startCut().shardCount())
-                .compileStages(definition.isChangeFeed());
+        return new DataflowCompiler(definition).compileStages(definition.isChangeFeed());
     }
 
     private List<CompiledStage> compileStages(boolean isChangeFeed) {

@@ -13,6 +13,7 @@ import io.lockstep.projector.operator.UnionOperator;
 import io.lockstep.projector.operator.UpdatePairingOperator;
 import io.lockstep.projector.operator.aggregate.AggregateOperator;
 import io.lockstep.projector.stage.StageOutput;
+import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.packed.PackedExpression;
@@ -43,11 +44,13 @@ final class FragmentBuilder {
 
     private final int partitionCount;
     private final int shardCount;
+    private final boolean interleavesUpdates;
     private final List<CompiledStage> finishedStages = new ArrayList<>();
 
-    FragmentBuilder(int partitionCount, int shardCount) {
-        this.partitionCount = partitionCount;
-        this.shardCount = shardCount;
+    FragmentBuilder(DataflowDefinition definition) {
+        partitionCount = definition.projectorPartitions();
+        shardCount = definition.startCut().shardCount();
+        interleavesUpdates = definition.interleavesJoinedUpdates();
     }
 
     List<CompiledStage> finishedStages() {
@@ -187,7 +190,8 @@ final class FragmentBuilder {
                         resources.state(),
                         createJoinInput(left, leftRows.createOperator(resources), kind != Plan.JoinKind.INNER),
                         createJoinInput(right, rightRows.createOperator(resources), kind == Plan.JoinKind.FULL),
-                        predicate));
+                        predicate,
+                        interleavesUpdates));
     }
 
     /** Brings the rows of all {@code inputs} that are equal in their first {@code keyCount} columns to one partition. */

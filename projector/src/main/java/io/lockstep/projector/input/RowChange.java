@@ -1,6 +1,5 @@
 package io.lockstep.projector.input;
 
-
 /** A reusable reference to one change of a table row, whose key and images lie in one array. */
 final class RowChange {
     /** The length of the image that an insertion or a deletion lacks. */

@@ -35,7 +35,7 @@ public final class EncodedChange {
         weight = newWeight;
         sharedPayload = null;
         key.reset();
- setValue(NO_VALUE);
+        setValue(NO_VALUE);
     }
 
     public ByteWriter key() {
@@ -86,10 +86,7 @@ public final class EncodedChange {
     public void writeTo(ByteWriter payload, boolean includesViewPartition) {
 
         ChangeFormat.writeChange(
-                payload,
-                encodeChannel(includesViewPartition),
-key, valueArray, valueOffset, valueLength,
-                weight);
+                payload, encodeChannel(includesViewPartition), key, valueArray, valueOffset, valueLength, weight);
     }
 
     /** Copies the current change of {@code reader}. */
@@ -110,7 +107,8 @@ key, valueArray, valueOffset, valueLength,
     public byte[] toPayload(boolean includesViewPartition) {
         int encodedChannel = encodeChannel(includesViewPartition);
         if (sharedPayload == null || encodedChannel != sharedChannel) {
-            sharedPayload = ChangeFormat.encodeChange(encodedChannel, key, valueArray, valueOffset, valueLength, weight);
+            sharedPayload =
+                    ChangeFormat.encodeChange(encodedChannel, key, valueArray, valueOffset, valueLength, weight);
             sharedChannel = encodedChannel;
         }
         return sharedPayload;

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * An inner or outer equi-join with a residual predicate. It stores both inputs by join key. A step applies the right
  * changes and then the left ones, each against the current state of the other side. An output row is a stored row of the
  * left side followed by one of the right side.
+ *
+ * <p>Both halves of an update are joined in one pass over their matches, so that the retraction and the insertion of each
+ * output row are adjacent, and a view edits it in place.
  */
 public final class JoinOperator extends Operator {
     /**
@@ -33,14 +36,24 @@ public final class JoinOperator extends Operator {
     /** What the next poll does. */
     private enum Phase {
         READ_INPUT,
-        /** Joins the input's change with the current stored row of the other side. */
+        /** Reads the change that may be the second half of an update. */
+        READ_SECOND_HALF,
+        /** Joins the current change with the current stored row of the other side. */
         JOIN_CANDIDATE,
         /** Emits the joined row, after a change of the candidate's null extension. */
         EMIT_MATCH,
         STORE_INPUT
     }
 
+    /** A change of the input that is being joined. */
+    private static final class Change {
+        PackedRow row = new PackedRow();
+        long weight;
+        long matchCount;
+    }
+
     private final StepContext context;
+    private final boolean interleavesUpdates;
     private final Side left;
     private final Side right;
     private final @Nullable RowEvaluation<Boolean> residual;
@@ -48,10 +61,23 @@ public final class JoinOperator extends Operator {
     private final RowBuffer output = new RowBuffer();
     private boolean isRightComplete;
     private Phase phase = Phase.READ_INPUT;
-    private long matchCount;
+    private final RowBuffer firstRow = new RowBuffer();
+    private final Change first = new Change();
+    private final Change second = new Change();
+    private boolean hasSecond;
+    private boolean isAtSecond;
+
+    /** A result of the input that was no second half, and has yet to be handled. */
+    private @Nullable PollResult deferredResult;
 
     public JoinOperator(
-            StepContext context, StageState state, Input left, Input right, @Nullable PackedExpression residual) {
+            StepContext context,
+            StageState state,
+            Input left,
+            Input right,
+            @Nullable PackedExpression residual,
+            boolean interleavesUpdates) {
+        this.interleavesUpdates = interleavesUpdates;
         this.context = context;
         this.left = new Side(left, state);
         this.right = new Side(right, state);
@@ -66,8 +92,9 @@ public final class JoinOperator extends Operator {
             Side other = isRightComplete ? right : left;
             result = switch (phase) {
                 case READ_INPUT -> readInput(side, other);
+                case READ_SECOND_HALF -> readSecondHalf(side);
                 case JOIN_CANDIDATE -> joinCandidate(side, other);
-                case EMIT_MATCH -> emitMatch(side, other, buildRow(true, true));
+                case EMIT_MATCH -> emitMatch(other, buildRow(true, true));
                 case STORE_INPUT -> storeInput(side);
             };
         } while (result == null);
@@ -78,11 +105,15 @@ public final class JoinOperator extends Operator {
     private @Nullable PollResult readInput(Side side, Side other) {
         output.clear();
         Operator input = side.input().operator();
-        PollResult result = input.poll();
+        firstRow.clear();
+        PollResult result = deferredResult != null ? deferredResult : input.poll();
+        deferredResult = null;
         if (result != PollResult.CHANGE) {
             isRightComplete ^= result == PollResult.END;
             return result == PollResult.END && isRightComplete ? null : pause(result);
         }
+        startChange(first, input);
+        hasSecond = false;
         if (side.keyEncoder().hasNull(input.row())) {
             return side.input().isPreserved() ? emit(buildRow(true, false), input.weight()) : null;
         }
@@ -95,9 +126,51 @@ public final class JoinOperator extends Operator {
             other.matchCounts().select(buffer);
         }
         buffer.resetAndTrim();
-        matchCount = 0;
-        phase = other.rows().seekFirst() ? Phase.JOIN_CANDIDATE : Phase.STORE_INPUT;
+        if (!other.rows().seekFirst()) {
+            phase = Phase.STORE_INPUT;
+        } else if (interleavesUpdates && other.rows().getTotalWeight() > 1) {
+            first.row = firstRow.copyRow(first.row);
+            phase = Phase.READ_SECOND_HALF;
+        } else {
+            phase = Phase.JOIN_CANDIDATE;
+        }
         return null;
+    }
+
+    private @Nullable PollResult readSecondHalf(Side side) {
+        Operator input = side.input().operator();
+        PollResult result = input.poll();
+        if (result == PollResult.PENDING) {
+            return pause(result);
+        }
+        hasSecond = result == PollResult.CHANGE && input.weight() == -first.weight;
+        for (int column : side.input().keyColumns()) {
+            hasSecond = hasSecond && first.row.isFieldIdentical(column, input.row(), column);
+        }
+        if (hasSecond) {
+            context.countValue("a row of a join", input.row().length());
+            startChange(second, input);
+        } else {
+            deferredResult = result;
+        }
+        phase = Phase.JOIN_CANDIDATE;
+        return null;
+    }
+
+    private static void startChange(Change change, Operator input) {
+        change.row = input.row();
+        change.weight = input.weight();
+        change.matchCount = 0;
+    }
+
+    private Change getChange() {
+        return isAtSecond ? second : first;
+    }
+
+    /** Moves to the second change and returns true, or back to the first. */
+    private boolean advanceChange() {
+        isAtSecond = hasSecond && !isAtSecond;
+        return isAtSecond;
     }
 
     private @Nullable PollResult joinCandidate(Side side, Side other) {
@@ -108,7 +181,7 @@ public final class JoinOperator extends Operator {
             }
             context.countBytes(buildRow(true, true).length());
         }
-        Boolean isMatch = testResidual(side, other);
+        Boolean isMatch = testResidual(other);
         if (isMatch == null) {
             return pause(PollResult.PENDING);
         }
@@ -116,29 +189,29 @@ public final class JoinOperator extends Operator {
             seekNextCandidate(other);
             return null;
         }
-        matchCount += other.rows().getWeight();
+        getChange().matchCount += other.rows().getWeight();
         int extensionSign = other.input().isPreserved() ? countMatchOfCandidate(side, other) : 0;
         if (extensionSign == 0) {
-            return emitMatch(side, other, output.row());
+            return emitMatch(other, output.row());
         }
         phase = Phase.EMIT_MATCH;
         return emit(buildRow(false, true), extensionSign * other.rows().getWeight());
     }
 
     /** Returns null if the operator has to wait for the result. */
-    private @Nullable Boolean testResidual(Side side, Side other) {
+    private @Nullable Boolean testResidual(Side other) {
         try {
             return residual == null ? Boolean.TRUE : residual.tryEvaluate(output.row());
         } catch (SqlException e) {
-            context.emitError(e.error(), computeJoinedWeight(side, other));
+            context.emitError(e.error(), computeJoinedWeight(other));
             return false;
         }
     }
 
     /** Returns -1 if the candidate gains its first match, 1 if it loses its last, and otherwise 0. */
     private int countMatchOfCandidate(Side side, Side other) {
-        long weight = side.input().operator().weight();
-        long newCount = side.rows().getTotalWeight() + weight;
+        long weight = getChange().weight;
+        long newCount = side.rows().getTotalWeight() + (isAtSecond ? first.weight : 0) + weight;
         if (residual != null) {
             other.rows().copyElement(buffer);
             newCount = other.matchCounts().add(buffer, weight);
@@ -147,20 +220,20 @@ public final class JoinOperator extends Operator {
         return newCount == weight ? -1 : newCount == 0 ? 1 : 0;
     }
 
-    private PollResult emitMatch(Side side, Side other, PackedRow joinedRow) {
-        long weight = computeJoinedWeight(side, other);
+    private PollResult emitMatch(Side other, PackedRow joinedRow) {
+        long weight = computeJoinedWeight(other);
         seekNextCandidate(other);
         return emit(joinedRow, weight);
     }
 
     private void seekNextCandidate(Side other) {
-        phase = other.rows().seekNext() ? Phase.JOIN_CANDIDATE : Phase.STORE_INPUT;
+        phase = advanceChange() || other.rows().seekNext() ? Phase.JOIN_CANDIDATE : Phase.STORE_INPUT;
     }
 
     private @Nullable PollResult storeInput(Side side) {
-        phase = Phase.READ_INPUT;
         output.clear();
-        long weight = side.input().operator().weight();
+        long matchCount = getChange().matchCount;
+        long weight = getChange().weight;
         writeInputRow(side, buffer);
         long multiplicity = side.rows().add(buffer, weight);
         boolean isPreserved = side.input().isPreserved();
@@ -168,7 +241,9 @@ public final class JoinOperator extends Operator {
             side.matchCounts().add(buffer, multiplicity == 0 ? -matchCount : matchCount);
         }
         buffer.resetAndTrim();
-        return isPreserved && matchCount == 0 ? emit(buildRow(true, false), weight) : null;
+        PollResult result = isPreserved && matchCount == 0 ? emit(buildRow(true, false), weight) : null;
+        phase = advanceChange() ? Phase.STORE_INPUT : Phase.READ_INPUT;
+        return result;
     }
 
     /** Builds an output row from the input's row and the candidate, with nulls for the one that is not included. */
@@ -179,7 +254,7 @@ public final class JoinOperator extends Operator {
         return output.finishRow();
     }
 
-    private static void writeSide(Side side, boolean isInput, boolean isIncluded, ByteWriter fields) {
+    private void writeSide(Side side, boolean isInput, boolean isIncluded, ByteWriter fields) {
         if (!isIncluded) {
             for (int i = 0; i < side.input().storedColumns().length; i++) {
                 RowCodec.writeValue(fields, null);
@@ -191,13 +266,13 @@ public final class JoinOperator extends Operator {
         }
     }
 
-    private static void writeInputRow(Side side, ByteWriter fields) {
+    private void writeInputRow(Side side, ByteWriter fields) {
         for (int column : side.input().storedColumns()) {
-            side.input().operator().row().copyField(column, fields);
+            getChange().row.copyField(column, fields);
         }
     }
 
-    private static long computeJoinedWeight(Side side, Side other) {
-        return Math.multiplyExact(side.input().operator().weight(), other.rows().getWeight());
+    private long computeJoinedWeight(Side other) {
+        return Math.multiplyExact(getChange().weight, other.rows().getWeight());
     }
 }

@@ -61,10 +61,10 @@ public final class LookupEncoder extends Operator {
             context.emitLongKeyError(weight);
         } else if (!isOverwritten) {
             checkState(Math.abs(weight) == 1, "a row of the lookup on channel %s has weight %s", channel, weight);
-if (weight > 0 && columnCount > keyCount) {
-int end = row.getFieldOffset(columnCount - 1) + row.getFieldLength(columnCount - 1);
-change.setValue(row.array(), row.getFieldOffset(keyCount), end - row.getFieldOffset(keyCount));
-}
+            if (weight > 0 && columnCount > keyCount) {
+                int end = row.getFieldOffset(columnCount - 1) + row.getFieldLength(columnCount - 1);
+                change.setValue(row.array(), row.getFieldOffset(keyCount), end - row.getFieldOffset(keyCount));
+            }
             sink.accept(change);
         }
     }

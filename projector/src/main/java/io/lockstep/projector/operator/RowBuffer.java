@@ -30,7 +30,8 @@ public final class RowBuffer {
 
     /** Returns whether this row has the same bytes as {@code other}. */
     public boolean isIdentical(PackedRow other) {
-        return ByteRanges.areEqual(row.array(), row.offset(), row.length(), other.array(), other.offset(), other.length());
+        return ByteRanges.areEqual(
+                row.array(), row.offset(), row.length(), other.array(), other.offset(), other.length());
     }
 
     /** Frees the capacity that a wide row needed. */

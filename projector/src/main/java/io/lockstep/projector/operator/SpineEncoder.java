@@ -95,7 +95,7 @@ public final class SpineEncoder extends Operator {
 
     private void sendRow(@Nullable SqlError error) {
         PackedRow row = spineRow.row();
- context.checkValueSize("a row of the view", row.length());
+        context.checkValueSize("a row of the view", row.length());
         change.reset(
                 viewPartition.applyAsInt(row),
                 error == null ? ChangeFormat.SPINE_CHANNEL : ChangeFormat.ERROR_CHANNEL,
@@ -105,10 +105,10 @@ public final class SpineEncoder extends Operator {
             context.emitLongKeyError(input.weight());
             return;
         }
-if (error == null) {
- change.setValue(row.array(), row.offset(), row.length());
- } else {
- change.setValue(ChangeFormat.ERROR_CODEC.encode(error));
+        if (error == null) {
+            change.setValue(row.array(), row.offset(), row.length());
+        } else {
+            change.setValue(ChangeFormat.ERROR_CODEC.encode(error));
         }
         sink.accept(change);
     }

@@ -88,7 +88,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     private long sliceEndBytes;
     private long sliceStartNanos;
     private long stepRunningNanos;
-private @Nullable Long computationStartNanos;
+    private @Nullable Long computationStartNanos;
 
     /** Resumes from the stored checkpoint, or starts at {@code startCut} if there is none. */
     public Stage(
@@ -131,8 +131,11 @@ private @Nullable Long computationStartNanos;
     }
 
     /** Returns the duration of the current step's slices and computations, without the waits between them. */
-public long getStepRunningNanos() {
-return stepRunningNanos + (computationStartNanos == null ? 0 : services.scheduler().getLoop().nowNanos() - computationStartNanos);
+    public long getStepRunningNanos() {
+        return stepRunningNanos
+                + (computationStartNanos == null
+                        ? 0
+                        : services.scheduler().getLoop().nowNanos() - computationStartNanos);
     }
 
     /** Returns how much the current step has written to the store. */
@@ -237,17 +240,23 @@ return stepRunningNanos + (computationStartNanos == null ? 0 : services.schedule
 
     @Override
     public <T> void startComputation(Supplier<T> work, Consumer<T> onSuccess, Consumer<SqlException> onError) {
-        computationStartNanos = services.scheduler().getLoop().nowNanos(); computation = Computation.start(
-                services.scheduler().getLoop(),
-                work,
-                onSuccess.andThen(_ -> finishComputation()),
-                failure -> {
+        computationStartNanos = services.scheduler().getLoop().nowNanos();
+        computation = Computation.start(
+                services.scheduler().getLoop(), work, onSuccess.andThen(_ -> finishComputation()), failure -> {
                     if (failure instanceof SqlException error) {
                         onError.accept(error);
                     } else {
-                        computationFailure = failure; } finishComputation(); }); }
+                        computationFailure = failure;
+                    }
+                    finishComputation();
+                });
+    }
 
-private void finishComputation() { stepRunningNanos = getStepRunningNanos(); computationStartNanos = null; wake(); }
+    private void finishComputation() {
+        stepRunningNanos = getStepRunningNanos();
+        computationStartNanos = null;
+        wake();
+    }
 
     void wake() {
         services.scheduler().wake(this);

@@ -69,6 +69,11 @@ public record DataflowDefinition(
         return compilerVersion < 3;
     }
 
+    /** Returns false if release 0.3.0 started the dataflow, whose joins emit all retractions of an update first. */
+    public boolean interleavesJoinedUpdates() {
+        return compilerVersion >= 3;
+    }
+
     public IndexLayout planLayout() {
         return IndexLayout.plan(plan, keys, flat, viewPartitions);
     }

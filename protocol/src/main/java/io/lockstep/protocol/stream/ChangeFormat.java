@@ -38,7 +38,13 @@ public final class ChangeFormat {
 
     /** Writes a change whose value is a range of {@code value}. */
     public static void writeChange(
-            ByteWriter payload, int channel, ByteWriter key, byte[] value, int valueOffset, int valueLength, long weight) {
+            ByteWriter payload,
+            int channel,
+            ByteWriter key,
+            byte[] value,
+            int valueOffset,
+            int valueLength,
+            long weight) {
         payload.writeVarInt(channel);
         payload.writeVarInt(key.size());
         payload.appendBytes(key.array(), 0, key.size());
@@ -48,7 +54,8 @@ public final class ChangeFormat {
     }
 
     /** Returns a payload of one change, which it copies only once. */
-    public static byte[] encodeChange(int channel, ByteWriter key, byte[] value, int valueOffset, int valueLength, long weight) {
+    public static byte[] encodeChange(
+            int channel, ByteWriter key, byte[] value, int valueOffset, int valueLength, long weight) {
         ByteWriter header = new ByteWriter();
         header.writeVarInt(channel);
         header.writeLengthPrefixed(key.array(), 0, key.size());

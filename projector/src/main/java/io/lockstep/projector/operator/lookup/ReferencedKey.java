@@ -1,12 +1,12 @@
 package io.lockstep.projector.operator.lookup;
 
-import io.lockstep.projector.operator.EncodedChange;
-import io.lockstep.runtime.codec.ByteRanges;
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lockstep.projector.operator.EncodedChange;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StateRecord;
 import io.lockstep.projector.state.StateTable;
+import io.lockstep.runtime.codec.ByteRanges;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -56,7 +56,7 @@ final class ReferencedKey {
 
     /** Replaces or deletes the row of {@code lookup}. Returns whether that changed it. */
     boolean setRow(int lookup, EncodedChange change) {
- boolean isDeletion = change.weight() < 0;
+        boolean isDeletion = change.weight() < 0;
         if (record.isEmpty() && isDeletion) {
             return false;
         }
@@ -67,7 +67,14 @@ final class ReferencedKey {
         int rowOffset = value.skip(isPresent ? value.readVarInt() : 0);
         if (isDeletion
                 ? !isPresent
-                : isPresent && ByteRanges.areEqual(value.array(), rowOffset, value.position() - rowOffset, change.valueArray(), change.valueOffset(), change.valueLength())) {
+                : isPresent
+                        && ByteRanges.areEqual(
+                                value.array(),
+                                rowOffset,
+                                value.position() - rowOffset,
+                                change.valueArray(),
+                                change.valueOffset(),
+                                change.valueLength())) {
             return false;
         }
         buffer.reset();
