@@ -16,7 +16,7 @@ public final class PackedParameters {
     static final int MAX_SMALL_BYTES = 16 << 10;
 
     /** What an idle session keeps. */
-    private static final int MAX_RETAINED_BYTES = 1 << 10;
+    public static final int MAX_RETAINED_BYTES = 1 << 10;
 
     private final ByteWriter buffer = new ByteWriter(0);
     private Object @Nullable [] values;

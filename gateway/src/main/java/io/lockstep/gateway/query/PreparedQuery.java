@@ -1,5 +1,7 @@
 package io.lockstep.gateway.query;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Snapshot;
 import io.lockstep.gateway.session.Transaction;
@@ -104,6 +106,9 @@ public final class PreparedQuery {
 
     /** Starts an execution. It fails with {@link ShardResult#STALE_PLAN} if the statement must be planned again. */
     public LoopFuture<RowSource> open(Session session, Object[] parameters) {
+        if (isSingleRow()) {
+            return evaluateSingleRow(session, parameters).thenApply(row -> RowSource.of(List.<Object[]>of(row)));
+        }
         StatementContext context = new StatementContext(session, parameters);
         if (!hasSideEffects) {
             return openSource(context);
@@ -115,16 +120,25 @@ public final class PreparedQuery {
                 .thenApply(_ -> RowSource.of(rows));
     }
 
+    /** Returns whether the query has no FROM, WHERE or subquery. */
+    public boolean isSingleRow() {
+        return singleRowOutputs != null;
+    }
+
+    /** Runs a query that {@link #isSingleRow}. */
+    public LoopFuture<Object[]> evaluateSingleRow(Session session, Object[] parameters) {
+        Evaluator[] outputs = requireNonNull(singleRowOutputs);
+        StatementContext context = new StatementContext(session, parameters);
+        return context.runRestartable(
+                () -> context.evaluate(() -> Evaluator.evaluateAll(outputs, new Object[0], context)));
+    }
+
     public LoopFuture<List<Object[]>> collectRows(Session session, Object[] parameters) {
         return open(session, parameters).thenCompose(source -> RowSources.collectRows(session, source));
     }
 
     private LoopFuture<RowSource> openSource(StatementContext context) {
         Session session = context.session();
-        if (singleRowOutputs != null) {
-            return context.evaluate(() ->
-                    RowSource.of(List.<Object[]>of(Evaluator.evaluateAll(singleRowOutputs, new Object[0], context))));
-        }
         if (storedScans.isEmpty()) {
             return LoopFuture.completedFuture(execute(context, null, LockedRows.NONE));
         }

@@ -80,11 +80,14 @@ public final class Portal {
         return parameterBytes;
     }
 
-    /** Drops everything that this closed portal refers to. */
+    /** Drops what this closed portal refers to. Small parameters stay, which saves the cache misses of clearing them. */
     void clear() {
         statement = null;
         cursor = null;
-        parameters.clear();
+        if (parameterBytes > PackedParameters.MAX_RETAINED_BYTES) {
+            parameters.clear();
+            parameterBytes = 0;
+        }
     }
 
     boolean hasStarted() {

@@ -1,6 +1,5 @@
 package io.lockstep.gateway.statement;
 
-import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.query.Explainer;
 import io.lockstep.gateway.query.StatementContext;
@@ -11,7 +10,6 @@ import io.lockstep.gateway.session.Transaction;
 import io.lockstep.gateway.transaction.WriteOutcome;
 import io.lockstep.gateway.write.CopyIn;
 import io.lockstep.pgwire.BackendMessages;
-import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -46,8 +44,8 @@ public final class StatementExecutor {
     private final PageReadExecutor pageReads;
     private final DeferredReplies replies;
     private @Nullable Command previousCommand;
-
-    private @Nullable Long firstCutExpiryNanos;
+    /** Present once the current statement has failed. */
+    private @Nullable StatementRetries retries;
 
     public StatementExecutor(Session session, StatementRegistry registry) {
         this.session = session;
@@ -74,7 +72,7 @@ public final class StatementExecutor {
             throw new SqlException(OVERLOADED);
         }
         portal.markStarted();
-        firstCutExpiryNanos = null;
+        retries = null;
         CompiledStatement pageQuery = lazyTransaction.isStarted() || rowLimit != ResultCursor.ALL_ROWS
                 ? null
                 : pageReads.findStandaloneQuery(portal.statement());
@@ -184,34 +182,12 @@ public final class StatementExecutor {
             return outcome;
         }
         return outcome.exceptionallyCompose(failure -> {
-            if (statement.command() instanceof Command.Ddl ddl && conflictsWithOtherDdl(ddl, failure)) {
-                return session.awaitCut(
-                                _ -> session.lane()
-                                                .cluster()
-                                                .metadata()
-                                                .catalog()
-                                                .version()
-                                        > statement.catalog().version(),
-                                _ -> Futures.toSqlError(failure).message())
-                        .thenCompose(_ -> bindToCatalog(portal, rowLimit));
+            if (retries == null) {
+                retries = new StatementRetries(session);
             }
-            boolean isStale = Futures.isError(failure, ShardResult.STALE_PLAN);
-            if (session.progress() != progress || !(isStale || canRetryAtNewerCut(statement, failure))) {
-                return outcome;
-            }
-            portal.close();
-            LoopFuture<?> readiness =
-                    isStale ? session.awaitCatalogAfter(statement.catalog().version()) : advancePastExpiredCut();
-            return readiness.thenCompose(_ -> bindToCatalog(portal, rowLimit));
+            return retries.awaitRetry(statement, portal, failure, session.progress() != progress)
+                    .thenCompose(_ -> bindToCatalog(portal, rowLimit));
         });
-    }
-
-    /** Binding has checked the names, so only a newer catalog can refuse them, and IF [NOT] EXISTS must see that one. */
-    private static boolean conflictsWithOtherDdl(Command.Ddl ddl, Throwable failure) {
-        return Futures.isError(failure, TableLock.CONFLICT)
-                || (ddl.rowChecks().isEmpty()
-                        && (Futures.hasSqlState(failure, SqlState.UNDEFINED_TABLE)
-                                || Futures.hasSqlState(failure, SqlState.DUPLICATE_TABLE)));
     }
 
     /** Returns the lock of another transaction for which {@code statement} has to wait, if there is one. */
@@ -225,26 +201,6 @@ public final class StatementExecutor {
             session.schema().provisionalChanges().recordWrite(statement.catalog(), write);
         }
         return session.schema().tableLocks().findConflict(statement.catalog(), statement::conflictsWith);
-    }
-
-    /** The first partition chooses the cut of a query. If its replica lags, the others may have dropped that cut. */
-    private boolean canRetryAtNewerCut(CompiledStatement statement, Throwable failure) {
-        return statement.command() instanceof Command.Query
-                && !transaction.isolation().holdsOneCut()
-                && (firstCutExpiryNanos == null
-                        || session.lane().loop().nowNanos() - firstCutExpiryNanos
-                                < session.settings().waitTimeoutNanos())
-                && Futures.hasSqlState(failure, SqlState.SNAPSHOT_TOO_OLD);
-    }
-
-    private LoopFuture<Void> advancePastExpiredCut() {
-        if (firstCutExpiryNanos == null) {
-            firstCutExpiryNanos = session.lane().loop().nowNanos();
-        }
-        long expiredCut = session.token().minimumCut();
-        return session.awaitCut(cut -> cut.number() > expiredCut, _ -> "this node has no cut after " + expiredCut)
-                .thenRun(() -> session.token()
-                        .addCut(session.lane().cluster().latestCut().number()));
     }
 
     private LoopFuture<Void> dispatchCommand(CompiledStatement statement, Portal portal, long rowLimit) {
@@ -298,8 +254,33 @@ public final class StatementExecutor {
         GatewayMetrics.OperationMeter meter =
                 session.lane().resources().metrics().reads();
         long startNanos = meter.start(session.lane().loop());
-        return sendResult(portal, statement.bound().tag(), rowLimit, Cursors.openQuery(session, statement, portal))
-                .thenRun(() -> meter.finish(session.lane().loop(), startNanos));
+        String tag = statement.bound().tag();
+        LoopFuture<Void> outcome =
+                rowLimit == ResultCursor.ALL_ROWS && statement.getQuery().isSingleRow()
+                        ? statement
+                                .getQuery()
+                                .evaluateSingleRow(session, portal.parameters().decode())
+                                .thenCompose(row -> sendSingleRow(portal, tag, row))
+                        : sendResult(portal, tag, rowLimit, Cursors.openQuery(session, statement, portal));
+        return outcome.thenRun(() -> meter.finish(session.lane().loop(), startNanos));
+    }
+
+    /** A small row, such as that of the {@code set_config} before a token read, needs no cursor. */
+    private LoopFuture<Void> sendSingleRow(Portal portal, String tag, Object[] row) {
+        boolean isSmall = !portal.statement().hasWidePadding();
+        for (Object value : row) {
+            isSmall &= ValueCosts.isSmall(value);
+        }
+        if (!isSmall) {
+            return sendResult(
+                    portal,
+                    tag,
+                    ResultCursor.ALL_ROWS,
+                    LoopFuture.completedFuture(RowSource.of(List.<Object[]>of(row))));
+        }
+        portal.createRowEncoder(session).accept(session.output(), row);
+        CommandTags.writeCompletion(session.output(), tag, 1);
+        return LoopFuture.DONE;
     }
 
     private LoopFuture<Void> executeWrite(CompiledStatement statement, Portal portal, long rowLimit) {

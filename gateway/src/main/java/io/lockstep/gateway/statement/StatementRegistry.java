@@ -38,6 +38,7 @@ public final class StatementRegistry {
     private final StatementCache cache;
     private final SessionMemory memory;
     private final LazyTransaction transaction;
+    private final WorkMeter meter = WorkMeter.getCurrent();
     private final Map<String, PreparedStatement> statements = new Object2ObjectOpenHashMap<>(0);
     private final Map<String, Portal> portals = new LinkedHashMap<>();
     private @Nullable PreparedStatement unnamedStatement;
@@ -191,9 +192,8 @@ public final class StatementRegistry {
         return portal;
     }
 
-    private static boolean tryBindWithinBudget(
+    private boolean tryBindWithinBudget(
             Portal portal, PreparedStatement statement, BindMessage message, ZoneId timeZone) {
-        WorkMeter meter = WorkMeter.getCurrent();
         long previousLimit = meter.startBudget();
         try {
             portal.bind(statement, message, timeZone, statement.getLastFormats());

@@ -1,0 +1,64 @@
+package io.lockstep.gateway.statement;
+
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.TableLock;
+import io.lockstep.sql.plan.Command;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether one execution of a statement starts again after a failure, and waits until it can. */
+final class StatementRetries {
+    private final Session session;
+    private @Nullable Long firstCutExpiryNanos;
+
+    StatementRetries(Session session) {
+        this.session = session;
+    }
+
+    /** Completes when the statement can be planned again, or fails with {@code failure} if that would not help. */
+    LoopFuture<?> awaitRetry(CompiledStatement statement, Portal portal, Throwable failure, boolean hasHadEffect) {
+        long catalogVersion = statement.catalog().version();
+        if (statement.command() instanceof Command.Ddl ddl && conflictsWithOtherDdl(ddl, failure)) {
+            return session.awaitCut(
+                    _ -> session.lane().cluster().metadata().catalog().version() > catalogVersion,
+                    _ -> Futures.toSqlError(failure).message());
+        }
+        boolean isStale = Futures.isError(failure, ShardResult.STALE_PLAN);
+        if (hasHadEffect || !(isStale || canRetryAtNewerCut(statement, failure))) {
+            return LoopFuture.failedFuture(failure);
+        }
+        portal.close();
+        return isStale ? session.awaitCatalogAfter(catalogVersion) : advancePastExpiredCut();
+    }
+
+    /** Binding has checked the names, so only a newer catalog can refuse them, and IF [NOT] EXISTS must see that one. */
+    private static boolean conflictsWithOtherDdl(Command.Ddl ddl, Throwable failure) {
+        return Futures.isError(failure, TableLock.CONFLICT)
+                || (ddl.rowChecks().isEmpty()
+                        && (Futures.hasSqlState(failure, SqlState.UNDEFINED_TABLE)
+                                || Futures.hasSqlState(failure, SqlState.DUPLICATE_TABLE)));
+    }
+
+    /** The first partition chooses the cut of a query. If its replica lags, the others may have dropped that cut. */
+    private boolean canRetryAtNewerCut(CompiledStatement statement, Throwable failure) {
+        return statement.command() instanceof Command.Query
+                && !session.transaction().isolation().holdsOneCut()
+                && (firstCutExpiryNanos == null
+                        || session.lane().loop().nowNanos() - firstCutExpiryNanos
+                                < session.settings().waitTimeoutNanos())
+                && Futures.hasSqlState(failure, SqlState.SNAPSHOT_TOO_OLD);
+    }
+
+    private LoopFuture<Void> advancePastExpiredCut() {
+        if (firstCutExpiryNanos == null) {
+            firstCutExpiryNanos = session.lane().loop().nowNanos();
+        }
+        long expiredCut = session.token().minimumCut();
+        return session.awaitCut(cut -> cut.number() > expiredCut, _ -> "this node has no cut after " + expiredCut)
+                .thenRun(() -> session.token()
+                        .addCut(session.lane().cluster().latestCut().number()));
+    }
+}
