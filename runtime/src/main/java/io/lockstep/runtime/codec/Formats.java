@@ -15,21 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** The formats of Java types under one {@link Schema}. Thread-safe. */
 final class Formats {
     private final Schema schema;
     private final Map<Type, Format> formatsByType = new ConcurrentHashMap<>();
-
-    // Filled without synchronization, which is safe because a RecordFormat is usable through its final fields.
-    private final @Nullable RecordFormat[] variantsById = new RecordFormat[Schema.TYPE_ID_LIMIT];
-    private final ClassValue<RecordFormat> variantsByClass = new ClassValue<>() {
-        @Override
-        protected RecordFormat computeValue(Class<?> type) {
-            return getVariant(schema.getTypeId(type));
-        }
-    };
 
     Formats(Schema schema) {
         this.schema = schema;
@@ -46,26 +36,6 @@ final class Formats {
             format = createFormat(type);
             formatsByType.put(type, format);
         }
-        return format;
-    }
-
-    /** Returns the format of a record that must have a type id. */
-    RecordFormat getVariant(Class<?> type) {
-        return variantsByClass.get(type);
-    }
-
-    RecordFormat getVariant(int typeId) {
-        RecordFormat format = typeId >= 0 && typeId < variantsById.length ? variantsById[typeId] : null;
-        return format == null ? loadVariant(typeId) : format;
-    }
-
-    private RecordFormat loadVariant(int typeId) {
-        TypeSchema listed = schema.findType(typeId);
-        Class<?> type = listed == null ? null : Class.forName(Formats.class.getModule(), listed.className());
-        if (type == null || !(getFormat(type) instanceof RecordFormat format)) {
-            throw new UnknownTypeException("no record has the type id " + typeId);
-        }
-        variantsById[typeId] = format;
         return format;
     }
 
