@@ -21,7 +21,7 @@ import java.nio.ByteOrder;
  * so a page encodes only the rows that are new, and joins each row to the current values of its lookups.
  *
  * <pre>
- * value   byte length and index key of the first row, byte row count, byte whether those are all rows of the key, rows
+ * value   first and last index key, byte row count, byte whether those are all rows of the key, rows
  * row     short length of the join keys, short length of the columns, packed join keys, encoded columns
  * </pre>
  */
@@ -97,15 +97,15 @@ final class HeadReader {
     }
 
     private static int getRowCount(byte[] value) {
-        return value[value[0] + 1];
+        return value[getFirstRowOffset(value) - 2];
     }
 
     private static boolean hasAllRows(byte[] value) {
-        return value[value[0] + 2] != 0;
+        return value[getFirstRowOffset(value) - 1] != 0;
     }
 
     private static int getFirstRowOffset(byte[] value) {
-        return value[0] + 3;
+        return value[0] + value[value[0] + 1] + 4;
     }
 
     /** Sets {@link #newValue} to the stored rows before {@link #cachedValue}, which may be empty, followed by the first of its rows. */
@@ -123,13 +123,15 @@ final class HeadReader {
         }
         int keptCount = Math.min(cachedCount, maxCount - batch.size());
         newValue.reset();
-        if (batch.size() > 0) {
-            newValue.writeByte(batch.getIndexKeyLength(0));
-            batch.writeIndexKey(0, newValue);
-        } else if (cachedCount > 0) {
+        if (batch.size() == 0 && cachedCount > 0) {
             newValue.writeBytes(cached, 0, 1 + cached[0]);
         } else {
-            newValue.writeByte(0);
+            writeIndexKey(0);
+        }
+        if (cachedCount > 0 && batch.size() < maxCount) {
+            newValue.writeBytes(cached, 1 + cached[0], 1 + cached[1 + cached[0]]);
+        } else {
+            writeIndexKey(maxCount - 1);
         }
         newValue.writeByte(batch.size() + keptCount);
         newValue.writeBoolean(batch.size() + cachedCount < maxCount);
@@ -143,6 +145,14 @@ final class HeadReader {
         return true;
     }
 
+    /** Appends the index key of a row of the batch, or an empty key if there is no such row. */
+    private void writeIndexKey(int row) {
+        newValue.writeByte(row < batch.size() ? batch.getIndexKeyLength(row) : 0);
+        if (row < batch.size()) {
+            batch.writeIndexKey(row, newValue);
+        }
+    }
+
     /** Returns false if the rows are wide, or the read has missed or met a long run of deleted rows. */
     private boolean tryFillBatch(ReadProgram program, int maxCount) {
         batch.reset(program);
@@ -151,7 +161,7 @@ final class HeadReader {
             storedBytes += cursor.getRowEnd() - cursor.getKeyStart();
             if (cursor.getWeight() == 0
                     || storedBytes * program.maxFieldCopies > MAX_STORED_BYTES
-                    || cursor.getRowStart() - cursor.getKeyStart() > EncodedHead.MAX_FIRST_KEY_BYTES
+                    || cursor.getRowStart() - cursor.getKeyStart() > EncodedHead.MAX_INDEX_KEY_BYTES
                     || OverflowTable.isReference(access.getBytes(), cursor.getRowStart())) {
                 return false;
             }

@@ -29,6 +29,7 @@ final class BlockEditor {
     private static final int REPLACEMENT_LINE_COUNT = 5;
 
     private static final int MAX_UNDO_RESERVE_BYTES = 256;
+private static final int MAX_NARROW_ENTRY_BYTES = 36;
 
     /** The entry that the last search has stopped at, in a copy of the current entries. */
     final EntryCursor entry = new EntryCursor();
@@ -182,6 +183,11 @@ final class BlockEditor {
         return wasCopied;
     }
 
+    /** Returns whether room for undo records like that of the last edit would multiply the size of a bucket. */
+    boolean hasReplacedWideEntry() {
+        return replacedBytes > MAX_NARROW_ENTRY_BYTES;
+    }
+
     void trimBuffers(int maxBytes) {
         entry.close();
         neighbour.close();
@@ -217,7 +223,7 @@ final class BlockEditor {
         int keptBytes = undoRecords.size();
         gapStart = undoStart + keptBytes;
         int requiredBytes = Math.max(addedBytes, 0) + undoBytes;
-        int undoReserve = undoBytes == 0 ? 0 : Math.max(keptBytes, Math.min(2 * undoBytes, MAX_UNDO_RESERVE_BYTES));
+        int undoReserve = computeUndoReserve(undoBytes, keptBytes);
         int gapBytes = requiredBytes + undoReserve + computeInsertionReserve(addedBytes);
         boolean isGapSuitable =
                 getGapBytes() >= requiredBytes + keptBytes / 4 && getGapBytes() <= Math.max(4 * gapBytes, entryBytes);
@@ -239,6 +245,11 @@ final class BlockEditor {
         blocks.replace(id, block);
         quota.consume(length);
         wasCopied = true;
+    }
+
+    private int computeUndoReserve(int undoBytes, int keptBytes) {
+        boolean isAffordable = maxEntryBytes > 0 || !hasReplacedWideEntry();
+        return undoBytes == 0 ? 0 : Math.max(keptBytes, isAffordable ? Math.min(2 * undoBytes, MAX_UNDO_RESERVE_BYTES) : 0);
     }
 
     /** An insertion behind the front moves entries anyway, so a copy adds little to its cost, and it gets a smaller reserve. */

@@ -8,11 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One reader's access to the {@link ValueSlots} of a {@link SortedTable}, whose values encode the first rows of a leading key value.
- * A value starts with a byte length and the index key of its first row.
+ * A value starts with two index keys, each after a byte length: that of its first row, and one at or above that of its last row. The
+ * second is empty if a row at the end of the key could belong to the value.
  */
 public final class EncodedHead {
 
-    public static final int MAX_FIRST_KEY_BYTES = 96;
+    public static final int MAX_INDEX_KEY_BYTES = 96;
 
     static final int MAX_SLOT_BYTES = 8 << 10;
 

@@ -52,9 +52,9 @@ final class Encodings {
     }
 
     /** See {@link ValueSlots#invalidate}. */
-    void invalidate(long hash, byte[] key, int from, int to, @Nullable SearchKey entryKey) {
+    void invalidate(long hash, byte[] key, int from, int to, @Nullable SearchKey indexKey) {
         for (ValueSlots slots : slotsByEncoding) {
-            slots.invalidate(hash, Keys.getPrefix(key, from, to), entryKey);
+            slots.invalidate(hash, Keys.getPrefix(key, from, to), indexKey);
         }
     }
 

@@ -198,8 +198,7 @@ public final class SortedTable extends EntryTable {
 
     @Override
     void invalidateEncodings(int index) {
-        SearchKey key = batchKeys[index];
-        encodings.invalidate(batchHashes[index], key.bytes, key.from, leadingValueEnds[index], key);
+        EntryCursor change = changes.select(index); scratchKey.set(change.bytes, change.keyStart, change.rowStart); encodings.invalidate(batchHashes[index], change.bytes, change.keyStart, leadingValueEnds[index], scratchKey);
     }
 
     @Override

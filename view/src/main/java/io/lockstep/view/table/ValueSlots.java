@@ -148,10 +148,10 @@ final class ValueSlots {
      * Follows each change of the key with {@code hash} and {@code keyPrefix}. It changes the state even for another key's value,
      * because a reader may be about to replace that.
      *
-     * @param entryKey the changed row, if each value starts with a byte length and the index key of its first row. A change before
-     *     that row leaves the value valid for its own rows.
+     * @param indexKey that of the changed row, if the values are those of an {@link EncodedHead}, which a change before its first row
+ *     or after its last leaves valid
      */
-    void invalidate(long hash, long keyPrefix, @Nullable SearchKey entryKey) {
+    void invalidate(long hash, long keyPrefix, @Nullable SearchKey indexKey) {
         DirectMappedCache.Slots slots = cache.getSlots();
         if (slots == null) {
             return;
@@ -163,9 +163,8 @@ final class ValueSlots {
             state = getState(address);
             nextState = state + SEQUENCE_INCREMENT;
             if ((state & IS_VALID) != 0 && NativeMemory.getLong(address + KEY_PREFIX_OFFSET) == keyPrefix) {
-                nextState = entryKey != null && precedesFirstRow(entryKey, address)
-                        ? nextState | HAS_NEW_FIRST_ROWS
-                        : nextState & ~IS_VALID;
+                int position = indexKey == null ? 0 : compareToRows(indexKey, address + HEADER_BYTES, address + slots.slotBytes());
+                nextState = position == 0 ? nextState & ~IS_VALID : nextState | (position < 0 ? HAS_NEW_FIRST_ROWS : 0);
             }
         } while (!NativeMemory.compareAndSetLong(address, state, nextState));
     }
@@ -188,10 +187,18 @@ final class ValueSlots {
         return cache.onTick(2 * maxKeyCount, slotBytes, background);
     }
 
-    private static boolean precedesFirstRow(SearchKey entryKey, long address) {
-        // A reader may be overwriting the slot, so the length is not trusted.
-        int length = Math.clamp(NativeMemory.getByte(address + HEADER_BYTES), 0, EncodedHead.MAX_FIRST_KEY_BYTES);
-        return entryKey.compareToMemory(0, address + HEADER_BYTES + 1, length) < 0;
+    /** Returns -1 or 1 only if {@code indexKey} is below or above all rows of a head. A reader may be overwriting its lengths. */
+    private static int compareToRows(SearchKey indexKey, long value, long slotEnd) {
+        int firstLength = NativeMemory.getByte(value) & 0xFF;
+        long lastKey = value + firstLength + 2;
+        int lastLength = lastKey > slotEnd ? 0 : NativeMemory.getByte(lastKey - 1) & 0xFF;
+        if (lastKey + lastLength > slotEnd) {
+            return 0;
+        }
+        if (indexKey.compareToMemory(0, value + 1, firstLength) < 0) {
+            return -1;
+        }
+        return lastLength > 0 && indexKey.compareToMemory(0, lastKey, lastLength) > 0 ? 1 : 0;
     }
 
     private static int getStoredKeyLength(int keyLength) {
