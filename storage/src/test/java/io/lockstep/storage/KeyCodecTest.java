@@ -15,6 +15,18 @@ import org.junit.jupiter.api.Test;
 
 class KeyCodecTest {
     @Test
+    void recognizesOnlyTheEndOfAPrefix() {
+        for (long value : new long[] {-1, 7, 255, 65_535}) {
+            byte[] prefix = KeyCodec.encodeValue(value);
+
+            assertThat(KeyCodec.isPrefixEnd(prefix, KeyCodec.prefixEnd(prefix))).isTrue();
+            assertThat(KeyCodec.isPrefixEnd(prefix, KeyCodec.prefixEnd(KeyCodec.encodeValue(value + 1))))
+                    .isFalse();
+            assertThat(KeyCodec.isPrefixEnd(prefix, prefix)).isFalse();
+        }
+    }
+
+    @Test
     void skipsExactlyOneValueOfEachType() {
         List<Object> values = Arrays.asList(
                 null,

@@ -9,6 +9,7 @@ import io.lockstep.view.read.ReadProgram.Field;
 import io.lockstep.view.read.ReadProgram.Fragment;
 import io.lockstep.view.read.ReadProgram.Probe;
 import io.lockstep.view.read.ReadProgram.Segment;
+import io.lockstep.view.table.EncodedHead;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param fragments the parts of a result row
  */
 record HeadProgram(
-        Object format,
+        EncodedHead.Format format,
+        EncodedHead.Format reverseFormat,
         Field[] keyFields,
         Field[] columnFields,
         ColumnEncoder[] encoders,
@@ -35,9 +37,9 @@ record HeadProgram(
     /** The {@link Fragment#lookupIndex} of spine columns. */
     static final int SPINE = -1;
 
-    private static final Interner<Format> FORMATS = Interners.newWeakInterner();
+    private static final Interner<EncodedHead.Format> FORMATS = Interners.newWeakInterner();
 
-    private record Format(List<Field> keyFields, List<ReadProgram.ColumnFormat> columns) {}
+    private record RowFormat(List<Field> keyFields, List<ReadProgram.ColumnFormat> columns) {}
 
     /** Returns null unless {@code program} only sends stored fields, and joins only on fields of the spine. */
     static @Nullable HeadProgram tryCompile(ReadProgram program, IndexLayout layout) {
@@ -77,10 +79,12 @@ record HeadProgram(
             i += fragment.segmentCount();
             column += fragment.columnCount();
         }
+        var rows = new RowFormat(
+                keyFields,
+                columnIndexes.stream().map(program.columnFormats::get).toList());
         return new HeadProgram(
-                FORMATS.intern(new Format(
-                        keyFields,
-                        columnIndexes.stream().map(program.columnFormats::get).toList())),
+                FORMATS.intern(new EncodedHead.Format(rows, false)),
+                FORMATS.intern(new EncodedHead.Format(rows, true)),
                 keyFields.toArray(Field[]::new),
                 columnFields.toArray(Field[]::new),
                 columnIndexes.stream()

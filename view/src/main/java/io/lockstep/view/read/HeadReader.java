@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
 import io.lockstep.view.read.ReadProgram.Field;
 import io.lockstep.view.read.ReadProgram.Fragment;
@@ -15,6 +16,7 @@ import io.lockstep.view.table.RowCursor;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * Reads the first rows of one leading key value, for one reader. It keeps their spine columns encoded in an {@link EncodedHead},
@@ -35,11 +37,15 @@ final class HeadReader {
     /** Rows of more than this size together would not fit in a slot. */
     private static final int MAX_STORED_BYTES = 8 << 10;
 
+    /** A key of an index on one column usually has fewer rows, so a read of all its rows tries the head too. */
+    private static final int UNLIMITED_READ_ROW_COUNT = 4;
+
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
     private final BlockAccess access;
     private final RowCursor cursor;
     private final RowBatch batch;
+    private final LookupJoiner joiner;
     private final EncodedHead head = new EncodedHead();
     private final DataRowBatch messages = new DataRowBatch();
     private final ByteWriter cachedValue = new ByteWriter();
@@ -51,10 +57,11 @@ final class HeadReader {
     private int[][] fragmentStarts = {};
     private int[][] fragmentEnds = {};
 
-    HeadReader(BlockAccess access, RowCursor cursor, RowBatch batch) {
+    HeadReader(BlockAccess access, RowCursor cursor, RowBatch batch, LookupJoiner joiner) {
         this.access = access;
         this.cursor = cursor;
         this.batch = batch;
+        this.joiner = joiner;
     }
 
     /** Appends the whole result of {@code request} and returns its row count, or appends nothing and returns {@link #DECLINED}. */
@@ -62,10 +69,13 @@ final class HeadReader {
         HeadProgram headProgram = program.headProgram;
         if (headProgram == null
                 || !isHeadRequest(tables, request)
-                || !head.trySelectSlot(tables.getSpine(), headProgram.format(), request.from())) {
+                || !head.trySelectSlot(
+                        tables.getSpine(),
+                        request.isReverse() ? headProgram.reverseFormat() : headProgram.format(),
+                        request.from())) {
             return DECLINED;
         }
-        int limit = (int) request.limit();
+        int limit = getRowLimit(request);
         boolean isCached = head.tryCopyValue(request.from(), cut, access)
                 && (getRowCount(access.getBytes()) >= limit || hasAllRows(access.getBytes()));
         if (!isCached || head.hasNewFirstRows()) {
@@ -79,9 +89,12 @@ final class HeadReader {
             newValue.resetAndTrim();
         }
         byte[] value = access.getBytes();
-        int rowCount = Math.min(limit, getRowCount(value));
+        if (limit < request.limit() && !hasAllRows(value)) {
+            return DECLINED;
+        }
+        int rowCount = (int) Math.min(request.limit(), getRowCount(value));
         addRowsToBatch(program, value, rowCount);
-        if (!batch.tryJoinEncodedValues(program, headProgram.stages(), tables, cut)) {
+        if (!joiner.tryJoinEncodedValues(program, headProgram.stages(), tables, cut)) {
             return DECLINED;
         }
         writeMessages(program, headProgram, rowCount, output);
@@ -89,11 +102,15 @@ final class HeadReader {
     }
 
     private static boolean isHeadRequest(IndexTables tables, ReadRequest request) {
-        return request.limit() <= RowBatch.CAPACITY
+        return (request.limit() <= RowBatch.CAPACITY
+                        || tables.getLayout().keys().size() == 1)
                 && request.offset() == 0
-                && !request.isReverse()
                 && !tables.mayHaveErrors()
                 && tables.getSpine().isRangeOfLeadingValue(request.from(), request.to());
+    }
+
+    private static int getRowLimit(ReadRequest request) {
+        return request.limit() <= RowBatch.CAPACITY ? (int) request.limit() : UNLIMITED_READ_ROW_COUNT;
     }
 
     private static int getRowCount(byte[] value) {
@@ -112,11 +129,18 @@ final class HeadReader {
     private boolean tryBuildValue(ReadProgram program, IndexTables tables, ReadRequest request, long cut) {
         byte[] cached = cachedValue.array();
         int cachedCount = cachedValue.size() == 0 ? 0 : getRowCount(cached);
-        int maxCount = Math.max((int) request.limit(), cachedCount);
-        if (cachedCount > 0) {
+        int maxCount = Math.max(getRowLimit(request), cachedCount);
+        if (cachedCount > 0 && request.isReverse()) {
+            cursor.open(
+                    tables.getSpine(),
+                    KeyCodec.prefixEnd(Arrays.copyOfRange(cached, 1, 1 + cached[0])),
+                    request.to(),
+                    true,
+                    cut);
+        } else if (cachedCount > 0) {
             cursor.openBeforeKey(tables.getSpine(), request.from(), cached, 1, 1 + cached[0], cut);
         } else {
-            cursor.open(tables.getSpine(), request.from(), request.to(), false, cut);
+            cursor.open(tables.getSpine(), request.from(), request.to(), request.isReverse(), cut);
         }
         if (!tryFillBatch(program, maxCount)) {
             return false;
@@ -242,7 +266,7 @@ final class HeadReader {
                         fragmentStarts[i],
                         fragmentEnds[i]);
             } else {
-                batch.tryLocateFragment(
+                joiner.tryLocateFragment(
                         program, fragments[i], RowBatch.ALL_ROWS, rowCount, fragmentStarts[i], fragmentEnds[i]);
             }
         }

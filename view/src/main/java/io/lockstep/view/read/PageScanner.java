@@ -36,6 +36,7 @@ final class PageScanner {
     private final int maxPageEntries;
     private final RowCursor cursor;
     private final RowBatch batch;
+    private final LookupJoiner joiner;
     private final RowEncoder rowEncoder;
     private final HeadReader headReader;
     private final @Nullable Page[] recentPages = new Page[RowBatch.CAPACITY];
@@ -60,8 +61,9 @@ final class PageScanner {
         this.maxPageEntries = maxPageEntries;
         cursor = new RowCursor(access);
         batch = new RowBatch(access);
-        rowEncoder = new RowEncoder(access, batch);
-        headReader = new HeadReader(access, cursor, batch);
+        joiner = new LookupJoiner(access, batch);
+        rowEncoder = new RowEncoder(access, batch, joiner);
+        headReader = new HeadReader(access, cursor, batch, joiner);
     }
 
     /** Makes each page one batch, whose expressions {@code executor} evaluates, however long that takes. */
@@ -108,7 +110,7 @@ final class PageScanner {
         cursor.open(tables.getSpine(), request.from(), request.to(), request.isReverse(), cut);
         while (true) {
             boolean hasMore = fillBatch(program);
-            boolean isJoined = batch.tryJoinLookups(program, tables, cut);
+            boolean isJoined = joiner.tryJoinLookups(program, tables, cut);
             if (!isJoined && batch.size() <= 1) {
                 access.markMissed();
             }

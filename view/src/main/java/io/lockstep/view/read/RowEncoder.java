@@ -29,6 +29,7 @@ final class RowEncoder {
 
     private final BlockAccess access;
     private final RowBatch batch;
+    private final LookupJoiner joiner;
     private final DataRowBatch dataRows = new DataRowBatch();
     private final int[] queuedRows = new int[RowBatch.CAPACITY];
     private final ByteWriter storedRow = new ByteWriter();
@@ -40,9 +41,10 @@ final class RowEncoder {
     /** The fields of the computed segments, indexed by {@code segment * RowBatch.CAPACITY} plus the index in the queue. */
     private int[] computedOffsets = {};
 
-    RowEncoder(BlockAccess access, RowBatch batch) {
+    RowEncoder(BlockAccess access, RowBatch batch, LookupJoiner joiner) {
         this.access = access;
         this.batch = batch;
+        this.joiner = joiner;
     }
 
     void startRead(ReadProgram program, EvaluationContext readContext) {
@@ -83,7 +85,7 @@ final class RowEncoder {
         for (int i = 0; i < program.segments.length; i++) {
             ReadProgram.Fragment fragment = program.fragments[i];
             if (fragment != null
-                    && batch.tryLocateFragment(
+                    && joiner.tryLocateFragment(
                             program, fragment, queuedRows, queuedCount, dataRows.fieldOffsets, dataRows.fieldEnds)) {
                 dataRows.writeEncodedColumns(access.getBytes());
                 column += fragment.columnCount();
@@ -102,7 +104,7 @@ final class RowEncoder {
         }
         dataRows.finish(output);
         queuedCount = 0;
-        batch.releaseComputedFields();
+        joiner.releaseComputedFields();
     }
 
     private boolean mayHaveWideRow(ReadProgram program) {
@@ -126,7 +128,7 @@ final class RowEncoder {
             byte[] bytes = access.getBytes();
             storedRow.writeBytes(bytes, offset, RowCodec.skipFields(bytes, offset, segment.fieldCount()) - offset);
         }
-        batch.releaseComputedFields();
+        joiner.releaseComputedFields();
         access.addWork(storedRow.size());
         if (program.encoding instanceof RowEncoding.RowHashes) {
             output.writeLong(hashStoredRow());

@@ -29,7 +29,7 @@ final class BlockEditor {
     private static final int REPLACEMENT_LINE_COUNT = 5;
 
     private static final int MAX_UNDO_RESERVE_BYTES = 256;
-private static final int MAX_NARROW_ENTRY_BYTES = 36;
+    private static final int MAX_NARROW_ENTRY_BYTES = 36;
 
     /** The entry that the last search has stopped at, in a copy of the current entries. */
     final EntryCursor entry = new EntryCursor();
@@ -249,7 +249,9 @@ private static final int MAX_NARROW_ENTRY_BYTES = 36;
 
     private int computeUndoReserve(int undoBytes, int keptBytes) {
         boolean isAffordable = maxEntryBytes > 0 || !hasReplacedWideEntry();
-        return undoBytes == 0 ? 0 : Math.max(keptBytes, isAffordable ? Math.min(2 * undoBytes, MAX_UNDO_RESERVE_BYTES) : 0);
+        return undoBytes == 0
+                ? 0
+                : Math.max(keptBytes, isAffordable ? Math.min(2 * undoBytes, MAX_UNDO_RESERVE_BYTES) : 0);
     }
 
     /** An insertion behind the front moves entries anyway, so a copy adds little to its cost, and it gets a smaller reserve. */

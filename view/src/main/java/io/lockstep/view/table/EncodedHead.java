@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One reader's access to the {@link ValueSlots} of a {@link SortedTable}, whose values encode the first rows of a leading key value.
- * A value starts with two index keys, each after a byte length: that of its first row, and one at or above that of its last row. The
+ * A value starts with two index keys, each after a byte length: that of its first row, and one at or after that of its last row. The
  * second is empty if a row at the end of the key could belong to the value.
  */
 public final class EncodedHead {
@@ -19,6 +19,9 @@ public final class EncodedHead {
 
     private static final int CACHE_LINE_BYTES = 64;
 
+    /** Identifies an encoding of {@code rows} in one scan direction, which decides what "first" and "last" mean. */
+    public record Format(Object rows, boolean isReverse) {}
+
     private @Nullable ValueSlots slots;
     private long address;
     private int slotBytes;
@@ -28,7 +31,7 @@ public final class EncodedHead {
     private long prefetchSink;
 
     /** Selects the slot of the leading value {@code key}. Returns false if {@code table} has no memory for {@code format}. */
-    public boolean trySelectSlot(SortedTable table, Object format, byte[] key) {
+    public boolean trySelectSlot(SortedTable table, Format format, byte[] key) {
         ValueSlots found = table.encodings.findSlots(format);
         DirectMappedCache.Slots memory = found == null ? null : found.cache.useSlots();
         if (memory == null) {
@@ -57,7 +60,7 @@ public final class EncodedHead {
         return length >= 0;
     }
 
-    /** Returns whether the table may have rows of the key below the index key of the value's first row. */
+    /** Returns whether the table may have rows of the key whose index key precedes that of the value's first row. */
     public boolean hasNewFirstRows() {
         return ValueSlots.hasNewFirstRows(state);
     }

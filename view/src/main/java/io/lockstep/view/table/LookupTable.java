@@ -150,7 +150,9 @@ public final class LookupTable extends EntryTable {
         editor.replaceEntry(newEntry.array(), 0, newEntry.size(), change.readFirstCut(), retention);
         entryCount += Integer.signum(newEntry.size()) - (isFound ? 1 : 0);
 
-        if (changes.isRemoval(index) || (editor.wasCopied() && editor.hasReplacedWideEntry() && editor.getUndoBytes() > 0)) { scheduleVacuum(id);
+        if (changes.isRemoval(index)
+                || (editor.wasCopied() && editor.hasReplacedWideEntry() && editor.getUndoBytes() > 0)) {
+            scheduleVacuum(id);
         } else {
             trackOverhead(id);
         }

@@ -188,6 +188,12 @@ public final class SortedTable extends EntryTable {
             directory.prefetchPath(key);
             rewriter.loadBlock(blocks.getSlot(id), retention);
             storeRewrittenChunk(id, key, editor.wasAtFront() ? maxEntryBytes / 4 : 0);
+            if (isHead) {
+                heads.putHint(
+                        batchHashes[index],
+                        directory.findBlockId(scratchKey.set(key.bytes, key.from, leadingValueEnds[index])),
+                        maxEntryBytes / 2);
+            }
         } else if (editor.getEntryBytes() + editor.getUndoBytes() == 0) {
             removeEmptyChunk(id, key);
         } else if (editor.getUndoBytes() > 0 || changes.isRemoval(index)) {
@@ -198,7 +204,9 @@ public final class SortedTable extends EntryTable {
 
     @Override
     void invalidateEncodings(int index) {
-        EntryCursor change = changes.select(index); scratchKey.set(change.bytes, change.keyStart, change.rowStart); encodings.invalidate(batchHashes[index], change.bytes, change.keyStart, leadingValueEnds[index], scratchKey);
+        EntryCursor change = changes.select(index);
+        scratchKey.set(change.bytes, change.keyStart, change.rowStart);
+        encodings.invalidate(batchHashes[index], change.bytes, change.keyStart, leadingValueEnds[index], scratchKey);
     }
 
     @Override

@@ -47,6 +47,7 @@ final class ValueSlots {
     final DirectMappedCache cache;
 
     private final int maxSlotBytes;
+    private final int direction;
     private int slotBytes = MIN_SLOT_BYTES;
 
     // Any thread writes these statistics, and a lost update does no harm.
@@ -57,6 +58,7 @@ final class ValueSlots {
     ValueSlots(Object format, DirectMappedCache cache, int maxSlotBytes) {
         this.format = format;
         this.cache = cache;
+        direction = format instanceof EncodedHead.Format head && head.isReverse() ? -1 : 1;
         this.maxSlotBytes = maxSlotBytes;
     }
 
@@ -149,7 +151,7 @@ final class ValueSlots {
      * because a reader may be about to replace that.
      *
      * @param indexKey that of the changed row, if the values are those of an {@link EncodedHead}, which a change before its first row
- *     or after its last leaves valid
+     *     or after its last leaves valid
      */
     void invalidate(long hash, long keyPrefix, @Nullable SearchKey indexKey) {
         DirectMappedCache.Slots slots = cache.getSlots();
@@ -163,7 +165,9 @@ final class ValueSlots {
             state = getState(address);
             nextState = state + SEQUENCE_INCREMENT;
             if ((state & IS_VALID) != 0 && NativeMemory.getLong(address + KEY_PREFIX_OFFSET) == keyPrefix) {
-                int position = indexKey == null ? 0 : compareToRows(indexKey, address + HEADER_BYTES, address + slots.slotBytes());
+                int position = indexKey == null
+                        ? 0
+                        : compareToRows(indexKey, address + HEADER_BYTES, address + slots.slotBytes());
                 nextState = position == 0 ? nextState & ~IS_VALID : nextState | (position < 0 ? HAS_NEW_FIRST_ROWS : 0);
             }
         } while (!NativeMemory.compareAndSetLong(address, state, nextState));
@@ -187,18 +191,18 @@ final class ValueSlots {
         return cache.onTick(2 * maxKeyCount, slotBytes, background);
     }
 
-    /** Returns -1 or 1 only if {@code indexKey} is below or above all rows of a head. A reader may be overwriting its lengths. */
-    private static int compareToRows(SearchKey indexKey, long value, long slotEnd) {
+    /** Returns -1 or 1 only if {@code indexKey} is before or after all rows of a head. A reader may be overwriting its lengths. */
+    private int compareToRows(SearchKey indexKey, long value, long slotEnd) {
         int firstLength = NativeMemory.getByte(value) & 0xFF;
         long lastKey = value + firstLength + 2;
         int lastLength = lastKey > slotEnd ? 0 : NativeMemory.getByte(lastKey - 1) & 0xFF;
         if (lastKey + lastLength > slotEnd) {
             return 0;
         }
-        if (indexKey.compareToMemory(0, value + 1, firstLength) < 0) {
+        if (direction * indexKey.compareToMemory(0, value + 1, firstLength) < 0) {
             return -1;
         }
-        return lastLength > 0 && indexKey.compareToMemory(0, lastKey, lastLength) > 0 ? 1 : 0;
+        return lastLength > 0 && direction * indexKey.compareToMemory(0, lastKey, lastLength) > 0 ? 1 : 0;
     }
 
     private static int getStoredKeyLength(int keyLength) {

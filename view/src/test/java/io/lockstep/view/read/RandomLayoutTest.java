@@ -178,7 +178,7 @@ class RandomLayoutTest {
                                         ? 1
                                         : random.nextInt(layout.keys().size() + 1)));
         return new ReadRequest(
-                0, from, KeyCodec.prefixEnd(from), random.nextInt(6) == 0, 0, 1 << random.nextInt(8), cut, true);
+                0, from, KeyCodec.prefixEnd(from), random.nextBoolean(), 0, 1 << random.nextInt(8), cut, true);
     }
 
     private List<Object[]> computeRows(ReadRequest request, List<Integer> columns) {

@@ -178,10 +178,11 @@ public class ViewStorageBenchmark {
     }
 
     private void readPages(PageType page) {
+        long limit = page.tables().getLayout().keys().size() == 1 ? ReadRequest.NO_LIMIT : 20;
         ReadRequest[] requests = LongStream.generate(page.keys())
                 .limit(page.countPerCut())
                 .mapToObj(KeyCodec::encodeValue)
-                .map(from -> new ReadRequest(0, from, KeyCodec.prefixEnd(from), false, 0, 20, 0, false))
+                .map(from -> new ReadRequest(0, from, KeyCodec.prefixEnd(from), false, 0, limit, 0, false))
                 .toArray(ReadRequest[]::new);
         StageProfiler.measureStage(page.name(), requests.length, () -> {
             for (ReadRequest request : requests) {
