@@ -21,14 +21,21 @@ final class MultisetNode {
     private static final int MAX_ENTRY_COUNT = 96;
     private static final int MIN_SPLIT_ENTRY_COUNT = 4;
     private static final int MAX_ELEMENT_BYTES = 4 << 10;
+    private static final int HINTED_PROBE_COUNT = 3;
     private static final int LAST_NODE_ID_OFFSET = 8;
     private static final int COUNT_OFFSET = 16;
     private static final int IS_LEAF_OFFSET = 18;
     private static final int HEADER_BYTES = 19;
     private static final int ENTRY_BYTES = Integer.BYTES + Long.BYTES;
 
+    /** The node that the cursor is at, if its record is valid. */
+    long nodeId;
+
     private final StateRecord record;
     private final LongElements longElements;
+
+    /** The last entry that was at most the previous searched element. */
+    private int floorHint;
 
     MultisetNode(StageState state) {
         record = state.createCursor();
@@ -90,14 +97,17 @@ final class MultisetNode {
         int low = fromIndex;
         int high = size() - 1;
         int elementsOffset = getEntryOffset(high + 1);
-        while (low <= high) {
-            int middle = (low + high) >>> 1;
+        for (int probe = 0; low <= high; probe++) {
+            int middle = probe < HINTED_PROBE_COUNT && floorHint + probe >= low && floorHint + probe <= high
+                    ? floorHint + probe
+                    : (low + high) >>> 1;
             int start = elementsOffset + sumElementLengths(middle);
             int end = elementsOffset + sumElementLengths(middle + 1);
             int comparison = end - start == LongElements.REFERENCE_BYTES
                     ? longElements.compare(bytes(), start, element, elementLength)
                     : Arrays.compareUnsigned(bytes(), start, end, element, 0, elementLength);
             if (comparison == 0) {
+                floorHint = middle;
                 return middle;
             } else if (comparison < 0) {
                 low = middle + 1;
@@ -105,6 +115,7 @@ final class MultisetNode {
                 high = middle - 1;
             }
         }
+        floorHint = high;
         return -low - 1;
     }
 

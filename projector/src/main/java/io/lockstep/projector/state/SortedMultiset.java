@@ -2,6 +2,7 @@ package io.lockstep.projector.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lockstep.runtime.codec.ByteRanges;
 import io.lockstep.runtime.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +25,7 @@ public final class SortedMultiset {
     private final ByteWriter nodeKey = new ByteWriter();
     private final ByteWriter lastElement = new ByteWriter();
 
-    /** A cursor for each level, starting with the root. */
+    /** A cursor for each level, starting with the root. Consecutive elements are often neighbours, and reuse it. */
     private final List<MultisetNode> path = new ArrayList<>();
 
     private final MultisetNode sibling;
@@ -42,9 +43,11 @@ public final class SortedMultiset {
     /** Selects the multiset of {@code key}, which it passes to {@link StateTable#shortenKey}. */
     public SortedMultiset select(ByteWriter key) {
         nodes.shortenKey(key, 0);
-        rootKey.reset();
-        rootKey.appendBytes(key.array(), 0, key.size());
-        path.getFirst().record().invalidate();
+        if (!ByteRanges.areEqual(rootKey.array(), 0, rootKey.size(), key.array(), 0, key.size())) {
+            rootKey.reset();
+            rootKey.appendBytes(key.array(), 0, key.size());
+            invalidatePath(0);
+        }
         return this;
     }
 
@@ -73,6 +76,7 @@ public final class SortedMultiset {
             root.setTotalWeight(root.getTotalWeight() + weight);
         }
         if (root.needsSplit()) {
+            invalidatePath(1);
             long childId = root.allocateNodeId();
             MultisetNode child = loadNode(childId, getCursor(1));
             root.moveTail(0, child);
@@ -144,6 +148,7 @@ public final class SortedMultiset {
         if (child.size() == 0) {
             // Only empty nodes are removed: merging sparse ones would dirty their neighbours too.
             node.remove(index);
+            invalidatePath(depth + 1);
         } else if (child.needsSplit()) {
             splitChild(node, index, child);
         }
@@ -175,6 +180,7 @@ public final class SortedMultiset {
         int length = sibling.getElementLength(0);
         state.longElements().retain(sibling.bytes(), offset, length);
         parent.insert(index + 1, sibling.bytes(), offset, length, siblingId);
+        sibling.record().invalidate();
     }
 
     private boolean seekAfter(
@@ -214,12 +220,17 @@ public final class SortedMultiset {
     }
 
     private MultisetNode getRoot() {
-        MultisetNode root = path.getFirst();
-        return root.record().isValid() ? root : loadNode(ROOT_ID, root);
+        return loadNode(ROOT_ID, path.getFirst());
     }
 
     private MultisetNode getLeaf() {
         return leaf.record().isValid() ? leaf : loadNode(leafId, leaf);
+    }
+
+    private void invalidatePath(int fromDepth) {
+        for (int depth = fromDepth; depth < path.size(); depth++) {
+            path.get(depth).record().invalidate();
+        }
     }
 
     private MultisetNode getCursor(int depth) {
@@ -230,6 +241,10 @@ public final class SortedMultiset {
     }
 
     private MultisetNode loadNode(long nodeId, MultisetNode cursor) {
+        if (cursor.nodeId == nodeId && cursor.record().isValid()) {
+            return cursor;
+        }
+        cursor.nodeId = nodeId;
         if (nodeId == ROOT_ID) {
             nodes.find(rootKey, cursor.record());
         } else {
