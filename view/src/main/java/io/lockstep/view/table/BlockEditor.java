@@ -51,6 +51,7 @@ final class BlockEditor {
     private int editStart;
     private int replacedBytes;
     private boolean wasCopied;
+    private boolean wasAtEnd;
 
     BlockEditor(BlockTable blocks, WriteQuota quota) {
         this.blocks = blocks;
@@ -178,6 +179,11 @@ final class BlockEditor {
         return editStart == 0;
     }
 
+    /** Returns whether the last edit has appended, as the next one of an ascending sequence will. */
+    boolean wasAtEnd() {
+        return wasAtEnd;
+    }
+
     /** Returns whether the last edit has moved the block to new memory. */
     boolean wasCopied() {
         return wasCopied;
@@ -199,6 +205,7 @@ final class BlockEditor {
     private boolean setEditedRange(int start, boolean isFound) {
         editStart = start;
         replacedBytes = isFound ? entry.getEntryLength() : 0;
+        wasAtEnd = start == entryBytes;
         checkState(start + replacedBytes <= entryBytes, "an entry of block %s exceeds the block", id);
         return isFound;
     }
@@ -254,11 +261,11 @@ final class BlockEditor {
                 : Math.max(keptBytes, isAffordable ? Math.min(2 * undoBytes, MAX_UNDO_RESERVE_BYTES) : 0);
     }
 
-    /** An insertion behind the front moves entries anyway, so a copy adds little to its cost, and it gets a smaller reserve. */
+    /** An insertion at either end is probably part of a sequence. Others spread over all chunks, and get a smaller reserve. */
     private int computeInsertionReserve(int addedBytes) {
         return addedBytes <= 0
                 ? 0
-                : Math.clamp(maxEntryBytes - entryBytes, 0, wasAtFront() ? entryBytes / 2 : entryBytes / 8);
+                : Math.clamp(maxEntryBytes - entryBytes, 0, wasAtFront() || wasAtEnd ? entryBytes / 2 : entryBytes / 8);
     }
 
     private void storeUndoRecords() {

@@ -16,6 +16,11 @@ final class ChunkSplitter {
     /** A part at the start of a leading key value takes at least one in this many bytes of the whole. */
     private static final int MIN_PART_DIVISOR = 16;
 
+    /** A part has room for the next insertions. */
+    private static final int MAX_PART_COST = MAX_UNDO_BYTES * 15 / 16;
+
+    private static final int FULL_PART_COST = MAX_UNDO_BYTES * 7 / 8;
+
     private static final int SHORT_SEPARATOR_BYTES = 128;
     private static final int CHUNK_BYTES_PER_SEPARATOR_BYTE = 8;
     private static final int MAX_UNSPLIT_BYTES = 512 << 10;
@@ -40,15 +45,14 @@ final class ChunkSplitter {
         this.heads = heads;
     }
 
-    /** Sorts the versions of {@code chunk}, and returns the end index of each part. */
-    IntArrayList splitChunk(BlockRewriter chunk, int maxEntryBytes) {
+    /** Sorts the versions of {@code chunk}, and returns the end index of each part. After an append, all but the last are nearly full. */
+    IntArrayList splitChunk(BlockRewriter chunk, int maxEntryBytes, boolean isAppend) {
         if (chunk.getRetainedUndoBytes() > 0) {
             sorter.sortOffsets(chunk.getBytes(), chunk.versionOffsets);
         }
         measureVersions(chunk, Math.ceilDiv(MAX_UNDO_BYTES, maxEntryBytes));
         partEnds.clear();
-        // Halving only what is still nearly full keeps the next insertion from splitting it again.
-        splitRange(0, chunk.versionOffsets.size(), MAX_UNDO_BYTES * 7 / 8);
+        splitRange(0, chunk.versionOffsets.size(), isAppend);
         return partEnds;
     }
 
@@ -99,25 +103,27 @@ final class ChunkSplitter {
         }
     }
 
-    private void splitRange(int from, int to, int maxCost) {
-        int boundary = costSums.getLong(to) - costSums.getLong(from) > maxCost ? findBoundary(from, to) : to;
+    private void splitRange(int from, int to, boolean isAppend) {
+        int boundary =
+                costSums.getLong(to) - costSums.getLong(from) > MAX_PART_COST ? findBoundary(from, to, isAppend) : to;
         if (boundary == to) {
             partEnds.add(to);
         } else {
-            splitRange(from, boundary, maxCost);
-            splitRange(boundary, to, maxCost);
+            splitRange(from, boundary, false);
+            splitRange(boundary, to, isAppend);
         }
     }
 
     /** Returns {@code to} if the range cannot be split. */
-    private int findBoundary(int from, int to) {
+    private int findBoundary(int from, int to, boolean isAppend) {
         long totalCost = costSums.getLong(to) - costSums.getLong(from);
         int boundary = to;
         long lowestPenalty = Long.MAX_VALUE;
         for (int i = from + 1; i < to; i++) {
             int length = separatorLengths.getInt(i);
-            long imbalance = Math.abs(costSums.getLong(i) - costSums.getLong(from) - totalCost / 2);
-            boolean isPreferred = length > 0 && imbalance <= totalCost / 2 - totalCost / MIN_PART_DIVISOR;
+            long cost = costSums.getLong(i) - costSums.getLong(from);
+            long imbalance = Math.abs(cost - (isAppend ? FULL_PART_COST : totalCost / 2));
+            boolean isPreferred = length > 0 && Math.min(cost, totalCost - cost) >= totalCost / MIN_PART_DIVISOR;
             long penalty = isPreferred ? imbalance : imbalance + totalCost;
             if (penalty < lowestPenalty
                     && length != 0

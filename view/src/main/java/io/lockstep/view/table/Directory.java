@@ -124,6 +124,8 @@ final class Directory {
     void replace(SearchKey key, DirectoryItems chunks) {
         replaceInSubtree(root, key, chunks);
         publishRoot(chunks);
+        chunks.clear();
+        nodeItems.clear();
         while (!replacedNodes.isEmpty()) {
             long node = replacedNodes.popLong();
             blocks.retireIndexBlock(node, DirectoryNode.getGeneration(node) != generation);

@@ -25,8 +25,6 @@ public final class SortedTable extends EntryTable {
     /** A batch that moves to another chunk fewer times is part of a sorted run. */
     private static final int MAX_RUN_CHUNK_COUNT = ChangeQueue.BATCH_SIZE / 8;
 
-    private static final int MAX_CHUNK_BYTES = 8 << 10;
-
     /** The average length follows about this many recent insertions. */
     private static final int AVERAGED_ENTRY_COUNT = 64;
 
@@ -53,9 +51,6 @@ public final class SortedTable extends EntryTable {
 
     /** How often the changes of the last full batch moved to another chunk. */
     private int batchChunkCount = ChangeQueue.BATCH_SIZE;
-
-    /** A chunk splits when its current entries exceed this size. */
-    private int maxEntryBytes = MAX_CHUNK_BYTES;
 
     SortedTable(
             EpochReclaimer reclaimer,
@@ -174,11 +169,13 @@ public final class SortedTable extends EntryTable {
         }
         boolean isHead = BlockFormat.getLowerFenceLength(block) <= leadingValueEnds[index] - key.from
                 || BlockFormat.isWithinFences(block, scratchKey.set(key.bytes, key.from, leadingValueEnds[index]));
+        // Any other chunk is among the many rows of one value, which are only scanned.
+        int maxEntryBytes = getSplitBytes(isHead ? blocks.getKind() : BlockKind.PAGE_CHUNKS);
         editor.open(id, block, maxEntryBytes);
         boolean isFound = editor.seek(key);
         int appliedCount = isFound || changes.isRemoval(index)
                 ? changeEntry(index, count, block, isFound)
-                : insertEntries(index, count, block);
+                : insertEntries(index, count, block, maxEntryBytes);
 
         if (isHead) {
             heads.putHint(batchHashes[index], id, editor.getEntryBytes());
@@ -187,7 +184,11 @@ public final class SortedTable extends EntryTable {
                 || (editor.wasCopied() && editor.getUndoBytes() > ChunkSplitter.MAX_UNDO_BYTES)) {
             directory.prefetchPath(key);
             rewriter.loadBlock(blocks.getSlot(id), retention);
-            storeRewrittenChunk(id, key, editor.wasAtFront() ? maxEntryBytes / 4 : 0);
+            storeRewrittenChunk(
+                    id,
+                    key,
+                    splitter.splitChunk(rewriter, maxEntryBytes, editor.wasAtEnd()),
+                    editor.wasAtFront() ? maxEntryBytes / 4 : 0);
             if (isHead) {
                 heads.putHint(
                         batchHashes[index],
@@ -213,7 +214,11 @@ public final class SortedTable extends EntryTable {
     void storeVacuumedBlock(int id) {
         EntryCursor version = rewriter.selectAnyVersion();
         if (version != null) {
-            storeRewrittenChunk(id, batchKeys[0].set(version.bytes, version.keyStart, version.rowEnd), 0);
+            storeRewrittenChunk(
+                    id,
+                    batchKeys[0].set(version.bytes, version.keyStart, version.rowEnd),
+                    splitter.splitChunk(rewriter, getSplitBytes(BlockKind.PAGE_CHUNKS), false),
+                    0);
         }
     }
 
@@ -251,7 +256,7 @@ public final class SortedTable extends EntryTable {
     }
 
     /** Inserts a new row, and in the same edit the next changes that insert rows directly after it. Returns their count. */
-    private int insertEntries(int index, int count, long block) {
+    private int insertEntries(int index, int count, long block, int maxEntryBytes) {
         long cut = changes.select(index).readFirstCut();
         newEntry.reset();
         int next = index;
@@ -290,15 +295,15 @@ public final class SortedTable extends EntryTable {
         return true;
     }
 
+    private int getSplitBytes(BlockKind kind) {
+        return kind.getSplitBytes(recentEntryBytes / AVERAGED_ENTRY_COUNT);
+    }
+
     private void recordInsertion(int entryLength) {
         entryCount++;
         recentEntryBytes += recentEntryBytes == 0
                 ? entryLength * AVERAGED_ENTRY_COUNT
                 : entryLength - recentEntryBytes / AVERAGED_ENTRY_COUNT;
-        maxEntryBytes = Math.min(
-                Math.max(recentEntryBytes / AVERAGED_ENTRY_COUNT, MIN_ENTRY_BYTES)
-                        * blocks.getKind().entryCount(),
-                MAX_CHUNK_BYTES);
     }
 
     /** Changes the weight of an existing row, or replaces it. Returns the number of applied changes. */
@@ -322,13 +327,13 @@ public final class SortedTable extends EntryTable {
         return 1;
     }
 
-    /** Replaces the chunk of {@code coveredKey} by the versions in {@link #rewriter}, in as many chunks as they need. */
-    private void storeRewrittenChunk(int id, SearchKey coveredKey, int firstGapBytes) {
+    /** Replaces the chunk of {@code coveredKey} by the versions in {@link #rewriter}, with one chunk for each of {@code partEnds}. */
+    private void storeRewrittenChunk(int id, SearchKey coveredKey, IntArrayList partEnds, int firstGapBytes) {
         if (rewriter.versionOffsets.isEmpty()) {
             removeEmptyChunk(id, coveredKey);
             return;
         }
-        IntArrayList partEnds = splitter.splitChunk(rewriter, maxEntryBytes);
+
         lowerBound.reset();
         upperBound.reset();
         upperBound.writeByte(MAX_KEY_BYTE);

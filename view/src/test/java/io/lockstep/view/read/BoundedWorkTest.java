@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that the work and the memory of one page or one write step do not grow with the data. */
 class BoundedWorkTest {
@@ -83,6 +85,15 @@ class BoundedWorkTest {
         }
 
         assertThat(replica.tables.getUnevictableBytes()).isLessThan(1000 * 200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100_000})
+    void keepsMetadataOfNarrowRowsSmall(int rowsPerKey) {
+        long rowCount = 100_000;
+        LongStream.range(0, rowCount).forEach(id -> changeRow(1, ChangeFormat.SPINE_CHANNEL, id / rowsPerKey, 1, id));
+
+        assertThat(replica.tables.getUnevictableBytes()).isLessThan(rowCount * (rowsPerKey == 1 ? 3 : 1));
     }
 
     @Test
