@@ -10,6 +10,7 @@ import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.StreamMessage;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.simulation.SeedRunner;
 import io.lockstep.sql.SqlState;
 import io.lockstep.storage.StateStore;
@@ -108,6 +109,26 @@ class ProjectorLimitsTest {
         fixture.assertViewsAreExact();
         assertThat(view.partitions().stream().flatMap(ViewModel::listErrorStates))
                 .isEmpty();
+    }
+
+    @Test
+    void mergedCutsWaitForTheMemoryOfTheirHeldRows() {
+        var view = fixture.createView("SELECT id, label FROM a", false, 1, 1);
+        fixture.assertViewsAreExact();
+        List<MemoryPool> pools = fixture.pools.stream()
+                .filter(pool -> pool.getName().equals("merged_changes"))
+                .toList();
+        pools.forEach(pool -> pool.forceReserve(MEMORY_BYTES));
+        fixture.openMergedSpan();
+        IntStream.range(0, 200).forEach(id -> fixture.upsertRow("a", id, null, null, "x".repeat(500)));
+        fixture.publishCut();
+        fixture.publishCut();
+        fixture.closeMergedSpan();
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(view.countChanges()).isZero();
+
+        pools.forEach(pool -> pool.release(MEMORY_BYTES));
+        fixture.assertViewsAreExact();
     }
 
     @Test

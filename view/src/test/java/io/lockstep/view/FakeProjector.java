@@ -16,6 +16,8 @@ import java.util.TreeMap;
 
 /** Serves one fixed stream with the projector's protocol, including its credit window and its limited retention. */
 final class FakeProjector {
+    private static final StreamMessage.Progress NO_PROGRESS = new StreamMessage.Progress(0, 0, List.of(), new long[0]);
+
     private static final class Consumer {
         final long subscriptionId;
         StreamPosition position;
@@ -72,7 +74,9 @@ final class FakeProjector {
         for (Frame frame = frames.get(consumer.position);
                 frame != null && consumer.sentBytes - consumer.creditedBytes < StreamMessage.WINDOW_BYTES;
                 frame = frames.get(consumer.position)) {
-            endpoint.send(address, new StreamMessage.Frames(new long[] {consumer.subscriptionId}, List.of(frame)));
+            endpoint.send(
+                    address,
+                    new StreamMessage.Frames(new long[] {consumer.subscriptionId}, List.of(frame), NO_PROGRESS));
             consumer.position = frame.nextPosition();
             consumer.sentBytes += frame.sizeBytes();
         }

@@ -120,7 +120,7 @@ final class CutChanges {
         if (--userCount > 0) {
             return;
         }
-        changesByStorageId.values().forEach(inputs::recycleChangeList);
+        changesByStorageId.forEach(inputs::recycleChangeList);
         changesByStorageId.clear();
         if (reservedBytes > 0) {
             inputs.memory().cuts().release(reservedBytes);
@@ -133,7 +133,7 @@ final class CutChanges {
     private ChangeList getOrCreateChanges(long storageId) {
         ChangeList changes = changesByStorageId.get(storageId);
         if (changes == null) {
-            changes = inputs.takeChangeList();
+            changes = inputs.takeChangeList(storageId);
             heapBytes += changes.getSizeBytes();
             changesByStorageId.put(storageId, changes);
         }

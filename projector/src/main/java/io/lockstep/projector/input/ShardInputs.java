@@ -8,8 +8,8 @@ import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.memory.LargeArrays;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -41,7 +41,10 @@ public final class ShardInputs {
     private final ShardScanner scanner;
     private final ControllerClient controller;
     private final List<CutReader> readers = new ArrayList<>();
-    private final ArrayDeque<ChangeList> freeChangeLists = new ArrayDeque<>();
+
+    /** By storage id, because successive cuts have similar numbers of changes of a table. */
+    private final Long2ObjectLinkedOpenHashMap<ChangeList> freeChangeLists = new Long2ObjectLinkedOpenHashMap<>();
+
     private long spillFileCount;
 
     /** Runs {@code onProgress} whenever an input that was unavailable may have arrived. */
@@ -88,14 +91,18 @@ public final class ShardInputs {
         return runtime.loop(lane);
     }
 
-    ChangeList takeChangeList() {
-        return freeChangeLists.isEmpty() ? new ChangeList() : freeChangeLists.pop();
+    ChangeList takeChangeList(long storageId) {
+        ChangeList list = freeChangeLists.remove(storageId);
+        return list != null ? list : new ChangeList();
     }
 
-    void recycleChangeList(ChangeList list) {
-        if (freeChangeLists.size() < MAX_FREE_LIST_COUNT && list.isWorthReusing()) {
+    void recycleChangeList(long storageId, ChangeList list) {
+        if (list.isWorthReusing()) {
             list.clear();
-            freeChangeLists.push(list);
+            freeChangeLists.put(storageId, list);
+        }
+        if (freeChangeLists.size() > MAX_FREE_LIST_COUNT) {
+            freeChangeLists.removeFirst();
         }
     }
 

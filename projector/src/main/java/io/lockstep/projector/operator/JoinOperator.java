@@ -104,8 +104,8 @@ public final class JoinOperator extends Operator {
     /** Like the methods of the other phases, it returns null if the poll continues. */
     private @Nullable PollResult readInput(Side side, Side other) {
         output.clear();
-        Operator input = side.input().operator();
         firstRow.clear();
+        Operator input = side.input().operator();
         PollResult result = deferredResult != null ? deferredResult : input.poll();
         deferredResult = null;
         if (result != PollResult.CHANGE) {

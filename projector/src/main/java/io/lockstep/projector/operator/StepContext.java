@@ -24,7 +24,7 @@ public interface StepContext {
     /** Like {@link #emitError}, for a row whose key exceeds {@link ChangeFormat#MAX_KEY_BYTES}. */
     void emitLongKeyError(long weight);
 
-    /** Counts bytes that were copied or decoded. A slice ends after about a megabyte. */
+    /** Counts bytes that were read or copied. A slice ends after about a megabyte. */
     void countBytes(long byteCount);
 
     /** Counts a row or key that is about to be built, and fails the dataflow if it is too large for this node. */

@@ -105,6 +105,9 @@ public final class OutputLog {
 
     /** Adds all closed frames to {@code update}. They stay readable in memory until {@link #onWritten}. */
     public void writeSegments(StoreUpdate update) {
+        if (payload.size() == 0) {
+            payload.resetAndTrim();
+        }
         int segmentStart = 0;
         long segmentBytes = 0;
         for (int i = 0; i < recentFrames.size(); i++) {
@@ -167,7 +170,9 @@ public final class OutputLog {
     }
 
     private void closeFrame(boolean isLast) {
-        byte[] changes = isLast ? payload.takeBytes() : payload.toByteArray();
+        // The buffer keeps the capacity of an ordinary cut, until the next checkpoint.
+        boolean endsLargeCut = isLast && framesEndPosition.part() > 0;
+        byte[] changes = endsLargeCut ? payload.takeBytes() : payload.toByteArray();
         payload.reset();
         addFrame(changes, isLast);
     }

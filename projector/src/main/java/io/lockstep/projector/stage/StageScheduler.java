@@ -7,6 +7,7 @@ import io.lockstep.projector.state.StateCache;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.CutAgeTimer;
 import io.lockstep.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -160,10 +161,12 @@ public final class StageScheduler {
         wokenGroups.clear();
         isRoundScheduled = false;
         runnableGroups.forEach(IdleGroup::advance);
-        if (runsAll) {
-            progress.activeStages().forEach(this::wakeUnlessAwaitingStream);
+        List<Stage> runnableStages = new ArrayList<>(wokenStages);
+        for (Stage stage : runsAll ? progress.activeStages() : List.<Stage>of()) {
+            if (!stage.awaitsStream() && !wokenStages.contains(stage)) {
+                runnableStages.add(stage);
+            }
         }
-        List<Stage> runnableStages = List.copyOf(wokenStages);
         wokenStages.clear();
         long completedCut = 0;
         for (Stage stage : runnableStages) {
@@ -174,12 +177,6 @@ public final class StageScheduler {
         }
         finishRound(0);
         projectionTimer.advanceTo(completedCut);
-    }
-
-    private void wakeUnlessAwaitingStream(Stage stage) {
-        if (!stage.awaitsStream()) {
-            wokenStages.add(stage);
-        }
     }
 
     private void runBackloggedStage(long dueNanos) {

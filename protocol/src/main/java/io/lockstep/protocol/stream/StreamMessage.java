@@ -20,12 +20,8 @@ public sealed interface StreamMessage extends Message {
             implements StreamMessage {}
 
     /** The frames of all streams to one subscriber; frame i belongs to {@code subscriptionIds[i]}. */
-    record Frames(long[] subscriptionIds, List<Frame> frames, Progress progress) implements StreamMessage, BulkMessage {
-        /** For a producer whose streams follow no watermark. */
-        public Frames(long[] subscriptionIds, List<Frame> frames) {
-            this(subscriptionIds, frames, new Progress(0, 0, List.of(), new long[0]));
-        }
-    }
+    record Frames(long[] subscriptionIds, List<Frame> frames, Progress progress)
+            implements StreamMessage, BulkMessage {}
 
     /**
      * The progress of all streams on a link, which applies after the frames of its message. It is true only for a
