@@ -63,11 +63,11 @@ record Contents(Map<String, List<Row>> rowsByRelation) {
         return new Contents(difference);
     }
 
-    /** Returns the shard key values under which the tables here and in {@code other} differ. */
+    /** Returns the shard key values under which the tables here differ from {@code other}, which may have dropped ones. */
     Set<String> findDifferingShardKeys(Contents other) {
         return Stream.of(subtract(other), other.subtract(this))
-                .flatMap(difference -> difference.rowsByRelation.values().stream())
-                .flatMap(List::stream)
+                .flatMap(difference -> difference.rowsByRelation.entrySet().stream())
+.filter(table -> rowsByRelation.containsKey(table.getKey())).flatMap(table -> table.getValue().stream())
                 .map(row -> row.getValue("k0"))
                 .collect(Collectors.toSet());
     }
