@@ -22,7 +22,7 @@ At the limits of such a node, 18,211 tables and 1,024 views, the live heap was 1
 
 - A delta carried the definition of each dataflow whose merged cuts changed, and a lagging node got one complete catalog per heartbeat.
   Deltas now carry only the mutable part. Complete metadata is rate-limited, and is encoded and decoded off the event loop.
-- Measuring the catalog's size in the leader's constructor cost three elections at each start. It now happens at the first schema change.
+- Measuring the catalog's size in the leader's constructor cost three elections at each start. It now happens on another thread.
 - 1,024 start cuts displaced each other among a shard's 64 pins, and each new pin started a log read. Those reads now queue.
   The nodes then survived, but no scan finished in ten minutes. So a projector without a checkpoint no longer replays from an expired start cut.
 
@@ -45,7 +45,9 @@ writes per second, from one run of 41 s before and one of 26 s after the backlog
 | The backlog and merged cuts | 4 | 8.1, 13.8 | 5.1, 10.2 |
 | Placement, supervision and retention | 2 | 5.7, 11.1 | 5.6, 10.5 |
 
-The last two include indexing the newest heartbeats. Making them follow only the changes needs heartbeats that omit idle replicas, and so that same watermark.
+The last two now assess only the dataflows that are new, abnormal in a heartbeat or unsettled, and 48 others in turns (`DataflowWorklist`). In one run of 30 s each, that
+took their medians from 5.2 and 6.1 ms to 1.0 and 1.1 ms. They still index the newest heartbeats and make one pass over them. Avoiding that needs heartbeats
+that omit idle replicas, and so that same watermark.
 
 ## Idle views do not cause the disk writes
 
@@ -61,3 +63,7 @@ counted a whole large folio for each small write. A script that overwrote 300 by
 | 1 MiB | 110 kB | 6.4 kB |
 
 The device receives the same in each case, so nothing was changed.
+
+## The limits against release 0.3.0
+
+On nodes of 1g, 0.3.0 ran out of heap at 375 views and at 908 tables, so the limits of 1,024 indexes and 4 MiB refuse nothing that worked.

@@ -56,8 +56,8 @@ A mix of 32 sessions with every kind of large statement still ended a node, with
 its largest item. A hard limit on the sum would deadlock, since a transaction holds one pool while it waits for another. Holders of
 `computations` and `large_arrays` wait for no pool, so all may wait for those. With that rule the mix ran for 40 s and peaked at 296 MiB.
 
-The sum is still not bounded by the heap. The same mix beside views of 16 MB rows, `REFRESH`, `verify`, a backup and a feed ended one node
-after about 6 s, with 236 MiB in the reserve and 74 MiB in the pools of the roles.
+The same mix beside views of 16 MB rows, `REFRESH`, `verify`, a backup and a feed ended one node after about 6 s, with 236 MiB in the
+reserve and 74 MiB in the pools of the roles. [The next step](memory-reserve.md) limits their sum.
 
 A leader kept each change of an unwritten entry in a hash map, which it filled on the loop and copied for every off-loop request. It now
 searches entries over 2 MiB in place (`IndexedEntry`). A transaction of a million small rows took 4.8 s.

@@ -72,3 +72,14 @@ below were fixed before the second runs. `OpenSnapshot` ran with the bounds of v
 
 A mistake: the first version summed the metadata of all replicas in every step. With 500 views, `MemoryBudget.enforce` took 218 of
 the view loop's 545 profile samples. That sum now runs once per tick.
+
+## The limits against release 0.3.0
+
+| Input, on nodes of 1g | 0.3.0 | Now |
+| --- | --- | --- |
+| Index and group keys of 0.3, 1 and 3 MB | Served | The first limit of 256 KiB refused them. It is now 4 MiB |
+| `max` of 4 MB; of 11 MB | Served; the node exited | Served; `53200` |
+| Open transactions of 1 MB; of 10 MB | Refused at 159; at 16 | At 252; at 20 |
+
+Raising the key limit exposed two faults. Each update of a row with a long key split its two versions, which put the whole key into the directory. And a gateway kept its last 256
+remote reads per loop whatever their size, so a hundred reads of 4 MB keys ended it.

@@ -78,10 +78,11 @@ A profile of similar statements showed collector pauses of up to 307 ms, with a 
 
 `UnnestOperator` charged the meter after it had taken an input row, so an interruption dropped that row. It showed only for rows of 22 to 33 kB,
 near no declared threshold. To search for its kind, a scratch build drew each budget at random between 1 and 2^20 units. The random statements, the
-random views and the query tests then still agreed with PostgreSQL. The budget belongs in `TuningConfig`, so that CI does the same.
+random views and the query tests then still agreed with PostgreSQL. CI now does the same, through `TuningConfig`.
 
 ## What remains on the loops
 
 A prototype moved projector decoding, join rows, `INSERT ... SELECT`, change feeds and the audit's exchange off the loops. Its test allowed 2.5 million
 units per event, where these paths use 9 to 58 million today. Only 3 of its 7 cases passed, and 6 once `CompiledTable.decodeRow` charged the meter too;
-a view with `sum` and `avg` of long numerics still failed. It was not merged.
+a view with `sum` and `avg` of long numerics still failed. It was not merged. Packed rows later removed most of those conversions, and a long decimal now keeps the text
+that it was decoded from. `LoopWorkSimulationTest` is that test.

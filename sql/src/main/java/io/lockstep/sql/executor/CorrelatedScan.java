@@ -1,7 +1,7 @@
 package io.lockstep.sql.executor;
 
-import com.google.common.collect.ObjectArrays;
 import com.google.common.collect.Lists;
+import com.google.common.collect.ObjectArrays;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.expression.Evaluator;
@@ -45,9 +45,9 @@ final class CorrelatedScan {
 
     private final List<Expression> residual;
     /** Tests {@link #residual} on a row that is followed by the outer values. */
-private final Evaluator residualEvaluator;
+    private final Evaluator residualEvaluator;
 
-private final List<Expression> innerKeys;
+    private final List<Expression> innerKeys;
     private final Evaluator[] outerKeys;
     private final int columnCount;
     private final long maxKeyCombinations;
@@ -89,8 +89,12 @@ private final List<Expression> innerKeys;
         innerKeys = correlation.stream().map(CorrelationKey::inner).toList();
         outerKeys = operators.compileExpressions(Lists.transform(correlation, CorrelationKey::outer));
         columnCount = source.types().size();
-residualEvaluator = operators.compileExpressions(List.of(Expressions.rewrite(Expressions.combineConjuncts(residual),
- node -> node instanceof Expression.OuterReference reference ? new Expression.Column(columnCount + reference.index(), reference.type()) : node)))[0];
+        residualEvaluator = operators
+                .compileExpressions(List.of(Expressions.rewrite(
+                        Expressions.combineConjuncts(residual),
+                        node -> node instanceof Expression.OuterReference reference
+                                ? new Expression.Column(columnCount + reference.index(), reference.type())
+                                : node)))[0];
         valuesByKeyColumn =
                 innerKeys.stream().<Set<Object>>map(_ -> new LinkedHashSet<>()).toList();
         maxKeyCombinations = KeyLists.computeMaxLength(source, List.of(), task.tuning());
@@ -118,7 +122,9 @@ residualEvaluator = operators.compileExpressions(List.of(Expressions.rewrite(Exp
             boolean isLimited,
             OperatorFactory parent,
             List<CorrelatedScan> scans) {
-        if (!(plan instanceof Plan.Filter filter && filter.input() instanceof Plan.Scan && ScanQuery.isPortable(filter.predicate()))) {
+        if (!(plan instanceof Plan.Filter filter
+                && filter.input() instanceof Plan.Scan
+                && ScanQuery.isPortable(filter.predicate()))) {
             for (Plan input : Plans.getInputs(plan)) {
                 collectScans(task, input, arguments, isLimited || plan instanceof Plan.Limit, parent, scans);
             }
@@ -128,9 +134,7 @@ residualEvaluator = operators.compileExpressions(List.of(Expressions.rewrite(Exp
         List<Expression> otherConjuncts = new ArrayList<>();
         for (Expression conjunct : Expressions.splitConjuncts(filter.predicate())) {
             CorrelationKey key = CorrelationKey.match(conjunct, arguments);
-            if (key != null
-                    && KeyLists.isListable(key.inner().type())
-                    ) {
+            if (key != null && KeyLists.isListable(key.inner().type())) {
                 correlation.add(key);
             } else {
                 otherConjuncts.add(conjunct);
@@ -212,27 +216,38 @@ residualEvaluator = operators.compileExpressions(List.of(Expressions.rewrite(Exp
     /** Returns {@code plan} with this scan replaced by the rows of {@code outerRow}, if the batch has them. */
     @SuppressWarnings("ReferenceEquality") // Equal filters in one plan are separate scans.
     Plan substituteRows(Plan plan, Object[] outerRow, OperatorFactory target) {
-        byte[] key = plan == original ? findLoadedKey(outerRow) : null; return key != null
+        byte[] key = plan == original ? findLoadedKey(outerRow) : null;
+        return key != null
                 ? Plans.addFilter(target.defineLocalScan(source.types(), () -> readMatches(key)), residual)
                 : plan;
     }
 
     /** Returns whether {@code plan} has exactly one row, without columns, for each row of this scan. */
-boolean determinesRowsOf(Plan plan) { return plan.equals(new Plan.Project(original, List.of())); }
+    boolean determinesRowsOf(Plan plan) {
+        return plan.equals(new Plan.Project(original, List.of()));
+    }
 
-/** Returns the rows of {@code outerRow} without planning a run, or null if the batch lacks them. */
-@Nullable Operator tryOpenRows(Object[] outerRow, Object[] outerValues) {
-byte[] key = findLoadedKey(outerRow);
-return key == null ? null : new MapOperator(readMatches(key), row -> residualEvaluator.test(ObjectArrays.concat(row, outerValues, Object.class), task.context()) ? row : null);
-}
+    /** Returns the rows of {@code outerRow} without planning a run, or null if the batch lacks them. */
+    @Nullable
+    Operator tryOpenRows(Object[] outerRow, Object[] outerValues) {
+        byte[] key = findLoadedKey(outerRow);
+        return key == null
+                ? null
+                : new MapOperator(
+                        readMatches(key),
+                        row -> residualEvaluator.test(
+                                        ObjectArrays.concat(row, outerValues, Object.class), task.context())
+                                ? row
+                                : null);
+    }
 
-private byte @Nullable [] findLoadedKey(Object[] outerRow) {
-Object[] values = state == State.LOADED ? evaluateKey(outerRow) : null;
-byte[] key = values == null ? null : Rows.encodeKey(values, 0, values.length, keyBuffer);
-return key != null && keys.contains(new ByteKey(key)) ? key : null;
-}
+    private byte @Nullable [] findLoadedKey(Object[] outerRow) {
+        Object[] values = state == State.LOADED ? evaluateKey(outerRow) : null;
+        byte[] key = values == null ? null : Rows.encodeKey(values, 0, values.length, keyBuffer);
+        return key != null && keys.contains(new ByteKey(key)) ? key : null;
+    }
 
-private Operator readMatches(byte[] key) {
+    private Operator readMatches(byte[] key) {
         return new Operator() {
             private int entry = table.findFirstMatch(key, key.length);
 

@@ -31,7 +31,7 @@ final class SubqueryEvaluator implements Evaluator {
     private final OperatorMemory memory;
     private final List<@Nullable Object> values = new ArrayList<>();
     private final boolean isVolatile;
-private final boolean testsOneScan;
+    private final boolean testsOneScan;
     private final List<CorrelatedScan> correlatedScans;
 
     private Object @Nullable [] currentArguments;
@@ -46,7 +46,9 @@ private final boolean testsOneScan;
         this.operators = operators;
         this.isVolatile = Expressions.isVolatile(subquery);
         this.memory = task.createReservation();
-        this.correlatedScans = CorrelatedScan.findAll(task, subquery, operators); this.testsOneScan = correlatedScans.size() == 1 && correlatedScans.getFirst().determinesRowsOf(subquery.plan());
+        this.correlatedScans = CorrelatedScan.findAll(task, subquery, operators);
+        this.testsOneScan =
+                correlatedScans.size() == 1 && correlatedScans.getFirst().determinesRowsOf(subquery.plan());
     }
 
     List<CorrelatedScan> correlatedScans() {
@@ -58,7 +60,8 @@ private final boolean testsOneScan;
         Object[] outerValues = Evaluator.evaluateAll(arguments, row, context);
         boolean isOutdated = isVolatile || !Arrays.deepEquals(outerValues, currentArguments);
         if (running == null && isOutdated) {
-            running = startRun(row, outerValues); memory.release();
+            running = startRun(row, outerValues);
+            memory.release();
             currentArguments = outerValues;
         }
         if (running != null) {
@@ -69,13 +72,15 @@ private final boolean testsOneScan;
     }
 
     private Operator startRun(Object[] row, Object[] outerValues) {
-Operator loadedRows = testsOneScan ? correlatedScans.getFirst().tryOpenRows(row, outerValues) : null;
-if (loadedRows != null) { return loadedRows; }
-task.chargeWork(START_WORK_UNITS);
-return operators.createOperator(bindOuterValues(substituteLoadedRows(subquery.plan(), row), outerValues));
-}
+        Operator loadedRows = testsOneScan ? correlatedScans.getFirst().tryOpenRows(row, outerValues) : null;
+        if (loadedRows != null) {
+            return loadedRows;
+        }
+        task.chargeWork(START_WORK_UNITS);
+        return operators.createOperator(bindOuterValues(substituteLoadedRows(subquery.plan(), row), outerValues));
+    }
 
-private @Nullable Object computeResult(Operator operator) {
+    private @Nullable Object computeResult(Operator operator) {
         if (subquery.kind() == Expression.SubqueryKind.EXISTS) {
             return operator.nextRow() != null;
         }

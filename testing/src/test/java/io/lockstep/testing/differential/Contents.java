@@ -67,7 +67,8 @@ record Contents(Map<String, List<Row>> rowsByRelation) {
     Set<String> findDifferingShardKeys(Contents other) {
         return Stream.of(subtract(other), other.subtract(this))
                 .flatMap(difference -> difference.rowsByRelation.entrySet().stream())
-.filter(table -> rowsByRelation.containsKey(table.getKey())).flatMap(table -> table.getValue().stream())
+                .filter(table -> rowsByRelation.containsKey(table.getKey()))
+                .flatMap(table -> table.getValue().stream())
                 .map(row -> row.getValue("k0"))
                 .collect(Collectors.toSet());
     }

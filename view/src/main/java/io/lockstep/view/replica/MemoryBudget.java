@@ -27,7 +27,7 @@ public final class MemoryBudget {
     private static final double MAX_DIRTY_SHARE = 0.35;
     private static final int EVICTION_ROUNDS_PER_PASS = 512;
     private static final int MAX_EVICTION_ROUNDS = 16;
-private static final int REPLICAS_PER_EVICTION_ROUND = 16;
+    private static final int REPLICAS_PER_EVICTION_ROUND = 16;
     /** Visiting this many blocks takes about a millisecond. */
     private static final int MAX_URGENT_EVICTION_VISITS = 32 << 10;
     /** A lookup bucket is about a sixteenth of a chunk, but costs as much to load again. */
@@ -131,10 +131,12 @@ private static final int REPLICAS_PER_EVICTION_ROUND = 16;
         long maxRounds = isExhausted() && !needsCheckpoint ? computeUrgentRoundCount(writers) : MAX_EVICTION_ROUNDS;
         long capturedBytes = sum(writers, BlockTable::getReplacedCapturedBytes);
         // A round visits every replica, so many replicas take several rounds at once.
-int stride = Math.clamp(writers.size() / REPLICAS_PER_EVICTION_ROUND, 1, MAX_EVICTION_ROUNDS);
-for (int round = 0; round < maxRounds && needsEviction(capturedBytes); round += stride) { evictRounds(writers, stride);
-            exhaustedRoundCount =
-                    isExhausted() && !needsCheckpoint ? Math.min(exhaustedRoundCount + stride, EVICTION_ROUNDS_PER_PASS) : 0;
+        int stride = Math.clamp(writers.size() / REPLICAS_PER_EVICTION_ROUND, 1, MAX_EVICTION_ROUNDS);
+        for (int round = 0; round < maxRounds && needsEviction(capturedBytes); round += stride) {
+            evictRounds(writers, stride);
+            exhaustedRoundCount = isExhausted() && !needsCheckpoint
+                    ? Math.min(exhaustedRoundCount + stride, EVICTION_ROUNDS_PER_PASS)
+                    : 0;
         }
         return !isExhausted()
                 || !(needsCheckpoint
@@ -167,7 +169,9 @@ for (int round = 0; round < maxRounds && needsEviction(capturedBytes); round += 
             }
             for (VersionedTable table : writer.getTables().listTables()) {
                 table.getBlocks()
-                        .evict((table instanceof LookupTable && !isExhausted() ? BUCKET_CLOCK_SPEED : 1) * roundCount / EVICTION_ROUNDS_PER_PASS);
+                        .evict((table instanceof LookupTable && !isExhausted() ? BUCKET_CLOCK_SPEED : 1)
+                                * roundCount
+                                / EVICTION_ROUNDS_PER_PASS);
             }
         }
         reclaimer.reclaim();
