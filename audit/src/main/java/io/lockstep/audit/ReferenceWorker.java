@@ -35,6 +35,9 @@ final class ReferenceWorker {
 
     private static final int DETAILED_SLICE_WORK_UNITS = 1024;
 
+    /** About what a shard spends on a row, on other threads. */
+    private static final long SCANNED_ROW_NANOS = 1000;
+
     private final AuditContext context;
     private final long jobId;
     private final AuditJob.DigestReference job;
@@ -184,8 +187,15 @@ final class ReferenceWorker {
                 PortableContext.NONE,
                 shardId -> job.workerIndexByShard().get(shardId) == workerIndex,
                 choosePrefetch(job),
-                ScanMemory.createUnshared(context.loop()));
+                ScanMemory.createUnshared(context.loop()),
+                this::chargeScan);
         return new WorkerScans(tables, this::openExchange);
+    }
+
+    private void chargeScan(int rowCount) {
+        if (job.isBackground()) {
+            context.backgroundExecutor().chargeWork(rowCount * SCANNED_ROW_NANOS);
+        }
     }
 
     private RowSource openExchange(int exchangeIndex) {

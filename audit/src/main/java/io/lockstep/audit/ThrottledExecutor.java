@@ -36,6 +36,11 @@ final class ThrottledExecutor implements Executor {
         return (long) (workNanos * (1 / cpuShare.getAsDouble() - 1));
     }
 
+    /** Adds the pause for {@code workNanos} before the next task. */
+    void chargeWork(long workNanos) {
+        pendingPauseNanos += computePauseNanos(workNanos);
+    }
+
     @Override
     public void execute(Runnable task) {
         tasks.add(task);
@@ -57,7 +62,7 @@ final class ThrottledExecutor implements Executor {
         long startNanos = loop.nowNanos();
         tasks.element().run();
         tasks.remove();
-        pendingPauseNanos += computePauseNanos(loop.nowNanos() - startNanos);
+        chargeWork(loop.nowNanos() - startNanos);
         if (!tasks.isEmpty()) {
             scheduleFirstTask();
         }

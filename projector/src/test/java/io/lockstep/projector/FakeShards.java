@@ -132,6 +132,7 @@ final class FakeShards {
         return new ScanPage(
                 packedRows.toByteArray(),
                 rowCount,
+                rowCount,
                 rows.isEmpty() ? null : rows.firstKey().bytes());
     }
 

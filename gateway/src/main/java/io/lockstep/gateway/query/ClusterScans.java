@@ -174,7 +174,8 @@ final class ClusterScans implements ScanProvider {
                 PortableContext.capture(context, context.parameters(), true),
                 _ -> true,
                 TableScans.Prefetch.forCluster(lane.resources().tuning()),
-                new ScanMemory(lane.resources().memory().scanPages(), context.getWideRowMemory()));
+                new ScanMemory(lane.resources().memory().scanPages(), context.getWideRowMemory()),
+                _ -> {});
     }
 
     private boolean hasLockedRows(ScanQuery query) {

@@ -222,6 +222,7 @@ final class TableRowSource implements RowSource {
             pageMemory.forceGrow(isWide ? 0 : page.packedRows().length);
             pages.add(new BufferedPage(page.packedRows(), slotCount, isWide));
             rowCount += page.rowCount();
+            scans.onRowsScanned().accept(page.scannedRowCount());
             if (page.nextKey() != null && rowCount < rowLimitPerRange) {
                 if (access == ScanRequest.Access.BACKWARD) {
                     toKey = page.nextKey();

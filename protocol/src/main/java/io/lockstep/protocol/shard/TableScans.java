@@ -18,6 +18,7 @@ import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.storage.RowCodec;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * send rows. The caller pins the cut.
  *
  * @param shardFilter accepts the ids of the shards to read
+ * @param onRowsScanned gets the {@link ScanPage#scannedRowCount} of each page
  */
 public record TableScans(
         ShardScanner scanner,
@@ -33,7 +35,8 @@ public record TableScans(
         PortableContext context,
         IntPredicate shardFilter,
         Prefetch prefetch,
-        ScanMemory memory) {
+        ScanMemory memory,
+        IntConsumer onRowsScanned) {
     /** Beyond this limit, the first rows of each page are most of its rows. */
     private static final int MAX_TOP_ROWS = 2048;
 

@@ -95,8 +95,8 @@ final class PageReader {
             }
             byte[] nextKey = getNextKey();
             return fragment == null
-                    ? new ScanPage(rows.toByteArray(), rowCount, nextKey)
-                    : new ScanPage(fragment.finishPage(), fragment.getOutputRowCount(), nextKey);
+                    ? new ScanPage(rows.toByteArray(), rowCount, scannedRowCount, nextKey)
+                    : new ScanPage(fragment.finishPage(), fragment.getOutputRowCount(), scannedRowCount, nextKey);
         } catch (StorageException e) {
             throw e;
         } catch (RuntimeException | StackOverflowError e) {

@@ -57,7 +57,7 @@ public final class ScanService {
 
     public void scan(ScanRequest request, Consumer<Message> responder) {
         if (request.index() == 0) {
-            responder.accept(new ScanPage(new byte[0], 0, null));
+            responder.accept(new ScanPage(new byte[0], 0, 0, null));
             return;
         }
         awaitApplied(
