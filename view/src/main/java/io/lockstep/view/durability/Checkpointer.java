@@ -29,7 +29,6 @@ public final class Checkpointer {
     private static final long SLICE_PAUSE_NANOS = MILLISECONDS.toNanos(30);
 
     private final EventLoop loop;
-
     private final ViewHeap heap;
     private final Runnable onMemoryReserved;
     private final BlockStore store;
@@ -65,7 +64,6 @@ public final class Checkpointer {
             LongSupplier bufferBytes,
             Consumer<@Nullable Exception> onWriteFinished) {
         this.loop = loop;
-
         this.heap = heap;
         onMemoryReserved = () -> onWriteFinished.accept(null);
         this.store = store;

@@ -1,5 +1,7 @@
 package io.lockstep.view.memory;
 
+import static io.lockstep.view.memory.Prefetcher.CACHE_LINE_BYTES;
+
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.NativeMemory;
 import java.util.Objects;
@@ -18,7 +20,7 @@ public final class Arena {
     private static final int MAX_HANDLE_LENGTH = Short.MAX_VALUE;
 
     private static final int HEADER_BYTES = RegionAllocator.HEADER_BYTES + Integer.BYTES;
-    private static final int CACHE_LINE_BYTES = 64;
+
     private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - Long.BYTES;
     private static final long IS_BULK = 2;
 

@@ -15,7 +15,6 @@ public final class EpochReclaimer {
     private static final int BACKLOG_DIVISOR = 32;
 
     private final Arena arena;
-
     private final List<Guard> guards = new CopyOnWriteArrayList<>();
     private final LongArrayList retiredHandles = new LongArrayList();
 

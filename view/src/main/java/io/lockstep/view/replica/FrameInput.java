@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The frames that a replica has yet to apply: first those of its log, then those of the projector's stream. */
 final class FrameInput {
-    /** A batch keeps a version for each of its cuts, so many cuts make the changes of a hot key expensive. */
+    /** A batch keeps a version of a hot key for each of its cuts. */
     private static final int MAX_BATCH_FRAMES = 256;
 
     /** A frame's changes take about twice its size in the queues of the tables. */

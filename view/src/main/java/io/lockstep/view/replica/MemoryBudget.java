@@ -65,7 +65,7 @@ public final class MemoryBudget {
 
     /**
      * Returns how many bytes of frames a replica may apply off the event loop, or 0 if the memory is nearly full. Until
-     * that batch ends, its replica evicts nothing and keeps the replaced blocks, some thirty times the size of the frames.
+     * that batch ends, its replica evicts nothing and keeps the replaced blocks, up to some thirty times the size of the frames.
      * All replicas may queue this much on the heap at once, so it shrinks with their number.
      */
     long getMaxBatchBytes() {

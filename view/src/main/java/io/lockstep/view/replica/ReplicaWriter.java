@@ -265,6 +265,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     private void startBatch(List<Frame> frames) {
         hasPendingChanges = true;
         tasks.modifyTablesOffLoop(() -> isBatchUnfinished = !applyBatch(frames), () -> {
+            tables.releaseLargeBuffers();
             // The ticks during the batch must not age its cut, or the cut that readers are using would expire at once.
             advanceRetention();
             publishIfComplete(!isBatchUnfinished);

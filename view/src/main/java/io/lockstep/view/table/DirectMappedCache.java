@@ -1,7 +1,10 @@
 package io.lockstep.view.table;
 
+import static io.lockstep.view.memory.Prefetcher.CACHE_LINE_BYTES;
+
 import com.google.common.math.IntMath;
 import io.lockstep.runtime.memory.NativeMemory;
+import io.lockstep.runtime.work.BackgroundScheduler;
 import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.CacheAllowance;
 import io.lockstep.view.memory.Prefetcher;
@@ -15,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectMappedCache {
 
-    private static final int CACHE_LINE_BYTES = 64;
     private static final int MIN_SLOT_COUNT = 64;
     private static final int INITIAL_SLOT_COUNT = 1024;
     private static final int GROWTH_FACTOR = 4;
@@ -158,7 +160,10 @@ final class DirectMappedCache {
         submittedBytes = end;
         Executor executor = end - start > MAX_INLINE_CLEARED_BYTES ? background : Runnable::run;
         executor.execute(() -> {
-            NativeMemory.clear(next.firstAddress + start, end - start);
+            for (int offset = start; offset < end; offset += MAX_INLINE_CLEARED_BYTES) {
+                NativeMemory.clear(next.firstAddress + offset, Math.min(MAX_INLINE_CLEARED_BYTES, end - offset));
+                BackgroundScheduler.yieldIfDue();
+            }
             clearedBytes = end;
         });
         if (clearedBytes == totalBytes) {

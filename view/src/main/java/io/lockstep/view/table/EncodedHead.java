@@ -1,5 +1,6 @@
 package io.lockstep.view.table;
 
+import static io.lockstep.view.memory.Prefetcher.CACHE_LINE_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.runtime.codec.ByteWriter;
@@ -16,8 +17,6 @@ public final class EncodedHead {
     public static final int MAX_INDEX_KEY_BYTES = 96;
 
     static final int MAX_SLOT_BYTES = 8 << 10;
-
-    private static final int CACHE_LINE_BYTES = 64;
 
     /** Identifies an encoding of {@code rows} in one scan direction, which decides what "first" and "last" mean. */
     public record Format(Object rows, boolean isReverse) {}

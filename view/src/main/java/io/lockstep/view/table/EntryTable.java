@@ -11,8 +11,13 @@ import java.util.concurrent.Executor;
 /** A table whose blocks have the {@link BlockFormat}. It applies its changes in batches, and subclasses route them to blocks. */
 public abstract sealed class EntryTable extends VersionedTable permits SortedTable, LookupTable {
 
-    /** A node may have thousands of tables, so each keeps only small buffers between passes, and none while it is idle. */
-    private static final int MAX_KEPT_BUFFER_BYTES = 160 << 10;
+    /** Holds the changes of a frame. */
+    private static final int MAX_PASS_BUFFER_BYTES = 160 << 10;
+
+    /** A node may have thousands of tables, so each keeps only small buffers for long, and none while it is idle. */
+    private static final int MAX_KEPT_BUFFER_BYTES = 16 << 10;
+
+    private static final int TICKS_PER_TRIM = 20;
 
     /** So much of a block may be undo records and gap, besides three quarters of its entries' size, before a vacuum is worth its cost. */
     private static final int TOLERATED_OVERHEAD_BYTES = 512;
@@ -43,6 +48,7 @@ public abstract sealed class EntryTable extends VersionedTable permits SortedTab
     private int prefetchSink;
 
     private boolean isIdle;
+    private int tickCount;
 
     EntryTable(EpochReclaimer reclaimer, BlockKind kind, WriteQuota quota, TableManifest manifest) {
         super(reclaimer, kind, quota, manifest);
@@ -112,6 +118,11 @@ public abstract sealed class EntryTable extends VersionedTable permits SortedTab
     @Override
     final void finishPass() {
         isIdle = false;
+        trimBuffers(MAX_PASS_BUFFER_BYTES);
+    }
+
+    @Override
+    final void releaseLargeBuffers() {
         trimBuffers(MAX_KEPT_BUFFER_BYTES);
     }
 
@@ -125,6 +136,8 @@ public abstract sealed class EntryTable extends VersionedTable permits SortedTab
     void onTick(Executor background) {
         if (isIdle) {
             trimBuffers(0);
+        } else if (++tickCount % TICKS_PER_TRIM == 0) {
+            releaseLargeBuffers();
         }
         isIdle = true;
     }

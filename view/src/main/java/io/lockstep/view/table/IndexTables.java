@@ -213,6 +213,11 @@ public final class IndexTables {
         }
     }
 
+    /** Follows the last frame of a backlog. */
+    public void releaseLargeBuffers() {
+        tables.forEach(VersionedTable::releaseLargeBuffers);
+    }
+
     /** Makes {@code cut} readable. All its changes have been applied. */
     public void publish(long cut) {
         mayHaveErrors = rangeErrors.getEntryCount() + partitionErrors.getEntryCount() > 0;

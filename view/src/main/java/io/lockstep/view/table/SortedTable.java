@@ -36,7 +36,6 @@ public final class SortedTable extends EntryTable {
     LookupTable leadingKeyLookup;
 
     private final SearchKey[] batchKeys = new SearchKey[ChangeQueue.BATCH_SIZE];
-
     private final int[] leadingValueEnds = new int[ChangeQueue.BATCH_SIZE];
     private final int[] unlocatedIndexes = new int[ChangeQueue.BATCH_SIZE];
     private final SearchKey scratchKey = new SearchKey();
@@ -177,28 +176,12 @@ public final class SortedTable extends EntryTable {
                 ? changeEntry(index, count, block, isFound)
                 : insertEntries(index, count, block, maxEntryBytes);
 
-        if (isHead) {
+        boolean isRewritten = maintainChunk(id, key, maxEntryBytes, changes.isRemoval(index));
+        if (isHead && isRewritten) {
+            int headId = directory.findBlockId(scratchKey.set(key.bytes, key.from, leadingValueEnds[index]));
+            heads.putHint(batchHashes[index], headId, maxEntryBytes / 2);
+        } else if (isHead) {
             heads.putHint(batchHashes[index], id, editor.getEntryBytes());
-        }
-        if (editor.getEntryBytes() > maxEntryBytes
-                || (editor.wasCopied() && editor.getUndoBytes() > ChunkSplitter.MAX_UNDO_BYTES)) {
-            directory.prefetchPath(key);
-            rewriter.loadBlock(blocks.getSlot(id), retention);
-            storeRewrittenChunk(
-                    id,
-                    key,
-                    splitter.splitChunk(rewriter, maxEntryBytes, editor.wasAtEnd()),
-                    editor.wasAtFront() ? maxEntryBytes / 4 : 0);
-            if (isHead) {
-                heads.putHint(
-                        batchHashes[index],
-                        directory.findBlockId(scratchKey.set(key.bytes, key.from, leadingValueEnds[index])),
-                        maxEntryBytes / 2);
-            }
-        } else if (editor.getEntryBytes() + editor.getUndoBytes() == 0) {
-            removeEmptyChunk(id, key);
-        } else if (editor.getUndoBytes() > 0 || changes.isRemoval(index)) {
-            trackOverhead(id);
         }
         return appliedCount;
     }
@@ -293,6 +276,26 @@ public final class SortedTable extends EntryTable {
         }
         editor.replaceEntry(insertion.bytes, insertion.entryStart, insertion.entryEnd, cut, retention);
         return true;
+    }
+
+    /** Splits or removes the chunk that has just been edited, and returns true, or else considers a vacuum. */
+    private boolean maintainChunk(int id, SearchKey coveredKey, int maxEntryBytes, boolean wasRemoval) {
+        if (editor.getEntryBytes() > maxEntryBytes
+                || (editor.wasCopied() && editor.getUndoBytes() > ChunkSplitter.MAX_UNDO_BYTES)) {
+            directory.prefetchPath(coveredKey);
+            rewriter.loadBlock(blocks.getSlot(id), retention);
+            IntArrayList partEnds = splitter.splitChunk(rewriter, maxEntryBytes, editor.wasAtEnd());
+            storeRewrittenChunk(id, coveredKey, partEnds, editor.wasAtFront() ? maxEntryBytes / 4 : 0);
+            return true;
+        }
+        if (editor.getEntryBytes() + editor.getUndoBytes() == 0) {
+            removeEmptyChunk(id, coveredKey);
+            return true;
+        }
+        if (editor.getUndoBytes() > 0 || wasRemoval) {
+            trackOverhead(id);
+        }
+        return false;
     }
 
     private int getSplitBytes(BlockKind kind) {

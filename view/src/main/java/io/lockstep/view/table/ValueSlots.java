@@ -1,6 +1,7 @@
 package io.lockstep.view.table;
 
 import io.lockstep.runtime.memory.NativeMemory;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
@@ -40,6 +41,9 @@ final class ValueSlots {
 
     /** The statistics cover about this many recent fills. */
     private static final int MAX_COUNTED_FILLS = 1 << 16;
+
+    /** Counting every fill would take this object's cache line from all other readers. */
+    private static final int FILL_SAMPLING_INTERVAL = 16;
 
     /** Identifies the encoding. */
     final Object format;
@@ -115,7 +119,9 @@ final class ValueSlots {
             int length) {
         int keyLength = getStoredKeyLength(to - from);
         int requiredBytes = HEADER_BYTES + length + keyLength;
-        fillCount++;
+        if (HashCommon.mix(address + state + cut) % FILL_SAMPLING_INTERVAL == 0) {
+            fillCount += FILL_SAMPLING_INTERVAL;
+        }
         if (requiredBytes > capacityBytes) {
             if (requiredBytes <= maxSlotBytes) {
                 oversizedCount++;

@@ -13,7 +13,6 @@ public abstract sealed class VersionedTable permits EntryTable, OverflowTable {
     private static final int HEAP_BYTES_PER_BLOCK = 22;
 
     final BlockTable blocks;
-
     final WriteQuota quota;
     Retention retention = Retention.from(0);
     long entryCount;
@@ -28,7 +27,6 @@ public abstract sealed class VersionedTable permits EntryTable, OverflowTable {
 
     VersionedTable(EpochReclaimer reclaimer, BlockKind kind, WriteQuota quota, TableManifest manifest) {
         this.blocks = new BlockTable(reclaimer, kind, manifest.diskIds().length);
-
         this.quota = quota;
         this.entryCount = manifest.entryCount();
     }
@@ -47,6 +45,8 @@ public abstract sealed class VersionedTable permits EntryTable, OverflowTable {
 
     /** Follows a pass over changes or due blocks. */
     void finishPass() {}
+
+    void releaseLargeBuffers() {}
 
     /** Resizes the caches and buffers. */
     void onTick(Executor background) {}
