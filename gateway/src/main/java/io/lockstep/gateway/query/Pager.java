@@ -52,8 +52,9 @@ final class Pager {
                 .thenCompose(_ -> PageRead.complete(session, rowCount));
     }
 
+    /** Every page after the first waits, also if a filter has left the earlier ones empty. */
     private LoopFuture<Void> awaitTurn() {
-        return rowCount == 0 ? LoopFuture.DONE : session.lane().pageTurns().awaitTurn();
+        return pin == null ? LoopFuture.DONE : session.lane().pageTurns().awaitTurn();
     }
 
     private LoopFuture<Void> startPage() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -26,6 +27,19 @@ class InterruptionIT extends TwoSessionFixture {
 
     private final AtomicLong acknowledgedCount = new AtomicLong();
     private final AtomicLong cancelledCount = new AtomicLong();
+
+    @Test
+    void timeoutInterruptsAPageReadWhoseFilterDropsEveryRow() throws Exception {
+        first.execute(bind("INSERT INTO entries SELECT @, id, 'note' FROM generate_series(1, 20000) id"));
+        String sql = bind("SELECT id FROM history WHERE account = @ AND md5(repeat(note, 50)) = ?");
+        try (PreparedStatement read = first.connection().prepareStatement(sql)) {
+            read.setString(1, "no digest");
+            assertThat(read.executeQuery().next()).isFalse();
+            first.execute("SET statement_timeout = '1ms'");
+
+            assertThatThrownBy(read::executeQuery).hasMessageContaining("statement timeout");
+        }
+    }
 
     @Test
     void exactlyTheAcknowledgedWritesCommit() throws Exception {
