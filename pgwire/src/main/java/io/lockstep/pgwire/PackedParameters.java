@@ -18,7 +18,7 @@ public final class PackedParameters {
     /** What an idle session keeps. */
     public static final int MAX_RETAINED_BYTES = 1 << 10;
 
-    private final ByteWriter buffer = new ByteWriter(0);
+    private ByteWriter buffer = new ByteWriter(0);
     private Object @Nullable [] values;
     private long valueBytes;
     private boolean isPacked = true;
@@ -55,8 +55,19 @@ public final class PackedParameters {
         return values;
     }
 
-    /** Computes the packed form now, which lets the caller do that off the loop. */
-    public void pack() {
+    /** Keeps only the packed form, in an array that {@link #toByteArray} need not copy. It may run off the loop. */
+    public void discardValues() {
+        if (!isPacked) {
+            pack();
+            values = null;
+            valueBytes = 0;
+            ByteWriter exactBuffer = new ByteWriter(buffer.size());
+            exactBuffer.writeBytes(buffer.array(), 0, buffer.size());
+            buffer = exactBuffer;
+        }
+    }
+
+    private void pack() {
         if (!isPacked) {
             buffer.reset();
             RowCodec.write(buffer, requireNonNull(values));
@@ -67,7 +78,7 @@ public final class PackedParameters {
         }
     }
 
-    /** Large parameters are already decoded, and their array is never reused. */
+    /** The array of large parameters is never reused. They are already decoded, except after {@link #discardValues}. */
     public boolean isLarge() {
         return estimateBytes() > MAX_SMALL_BYTES;
     }

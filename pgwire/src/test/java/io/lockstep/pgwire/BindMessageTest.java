@@ -30,7 +30,9 @@ class BindMessageTest {
         String text = "x".repeat(PackedParameters.MAX_SMALL_BYTES + 1);
         bind(SqlType.TEXT, text);
         assertThat(parameters.isLarge()).isTrue();
-        byte[] array = parameters.bytes();
+        parameters.discardValues();
+        byte[] array = parameters.toByteArray();
+        assertThat(array).isSameAs(parameters.bytes()).hasSize((int) parameters.estimateBytes());
         bind(SqlType.TEXT, "next");
 
         assertThat(parameters.isLarge()).isFalse();

@@ -53,8 +53,8 @@ public final class Portal {
 
     /** Large parameters of a write are packed here, since that would otherwise happen on the loop. */
     private void prepareParameters() {
-        if (statement().isWrite()) {
-            parameters.pack();
+        if (statement().usesOnlyPackedParameters()) {
+            parameters.discardValues();
         }
         parameterBytes = parameters.estimateBytes();
     }

@@ -25,7 +25,7 @@ public final class PreparedStatement {
 
     private final ParsedStatement parsed;
     private final @Nullable List<ResultColumn> columns;
-    private final boolean isWrite;
+    private final boolean usesOnlyPackedParameters;
     private final boolean hasWidePadding;
     private CompiledStatement compiled;
     private FormatCodes lastFormats = FormatCodes.TEXT;
@@ -35,7 +35,7 @@ public final class PreparedStatement {
         this.compiled = compiled;
         this.columns = columns;
         this.hasWidePadding = hasWidePadding(columns());
-        this.isWrite = compiled.command() instanceof Command.Write;
+        this.usesOnlyPackedParameters = compiled.command() instanceof Command.Write write && write.source() == null;
     }
 
     public List<SqlType> parameterTypes() {
@@ -91,8 +91,8 @@ public final class PreparedStatement {
         return false;
     }
 
-    boolean isWrite() {
-        return isWrite;
+    boolean usesOnlyPackedParameters() {
+        return usesOnlyPackedParameters;
     }
 
     /** Returns the result formats of the last Bind, which the next one usually repeats. */
