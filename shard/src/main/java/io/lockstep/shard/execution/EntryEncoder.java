@@ -24,7 +24,7 @@ public final class EntryEncoder {
         smallPayload.reset();
         ByteWriter payload = headerBytes + writeSet.sizeBytes() < LargeArrays.MIN_BYTES
                 ? smallPayload
-                : new ByteWriter(headerBytes + writeNetChanges(writeSet, null));
+                : new ByteWriter(headerBytes + writeSet.computeEntryChangeBytes());
         EntryFormat.writeTransactionHeader(payload, requestRecord);
         writeNetChanges(writeSet, payload);
         firstWrite.clear();
@@ -33,6 +33,10 @@ public final class EntryEncoder {
         before.clear();
         after.clear();
         return payload;
+    }
+
+    int computeChangeBytes(WriteSet writeSet) {
+        return writeNetChanges(writeSet, null);
     }
 
     /** Returns the size of the changes, and appends them to {@code output} unless that is null. */

@@ -52,6 +52,10 @@ public final class WriteSet implements RowReader {
     private final DeferredActions deferredActions = new DeferredActions();
     private @Nullable RowReader source;
     private boolean isSorted;
+
+    /** The size of the changes in a log entry, or -1 if it is not known. */
+    private int entryChangeBytes = -1;
+
     private long sizeBytes;
     private long heapAllowanceBytes = Long.MAX_VALUE;
 
@@ -84,6 +88,7 @@ public final class WriteSet implements RowReader {
     void startRun(RowReader runSource, long allowanceBytes) {
         source = runSource;
         heapAllowanceBytes = allowanceBytes;
+        entryChangeBytes = -1;
         restoreWriteOrder();
         // Until the next request, the last part of a finished statement may be undone and run again.
         if (!hasOpenStatement()) {
@@ -144,6 +149,7 @@ public final class WriteSet implements RowReader {
             positions.popLong();
         }
         changes.truncate(position);
+        entryChangeBytes = -1;
         change.clear();
         deferredActions.truncate(deferredActions.countBefore(position));
         sizeBytes = statementStartSizes.getLong(keptStatementCount);
@@ -225,12 +231,19 @@ public final class WriteSet implements RowReader {
         return changes.find(key, changes.getEndPosition(), change);
     }
 
-    /** Sorts the changes within a run, which the work meter moves off the event loop if they are many. */
+    /** Sorts and measures the changes within a run, which the work meter moves off the event loop if they are many. */
     void prepareCommit() {
         if (positions.size() > MAX_SMALL_CHANGE_COUNT) {
             WorkMeter.chargeWork((long) ChangeBuffer.SORT_UNITS_PER_CHANGE * positions.size());
-            var _ = sortByKey();
+            var _ = computeEntryChangeBytes();
         }
+    }
+
+    int computeEntryChangeBytes() {
+        if (entryChangeBytes < 0) {
+            entryChangeBytes = new EntryEncoder().computeChangeBytes(this);
+        }
+        return entryChangeBytes;
     }
 
     ChangeBuffer changes() {

@@ -1,6 +1,7 @@
 package io.lockstep.shard.leader;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.LongAdder;
@@ -30,6 +31,20 @@ final class KeyFilter {
             var _ = (long) WORDS.getAndBitwiseOr(words, computeWordIndex(keyHash), computeMask(keyHash));
             keyCount.increment();
         }
+    }
+
+    /** Adds and clears {@code keyHashes}. It first tests them all, because an atomic update waits for its cache miss alone. */
+    void drainFrom(IntArrayList keyHashes) {
+        int[] hashes = keyHashes.elements();
+        int newCount = 0;
+        for (int index = 0; index < keyHashes.size(); index++) {
+            hashes[newCount] = hashes[index];
+            newCount += mightContain(hashes[index]) ? 0 : 1;
+        }
+        for (int index = 0; index < newCount; index++) {
+            add(hashes[index]);
+        }
+        keyHashes.clear();
     }
 
     boolean mightContain(int keyHash) {

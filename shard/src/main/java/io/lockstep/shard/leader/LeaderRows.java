@@ -11,6 +11,7 @@ import io.lockstep.shard.state.UnwrittenChanges;
 import io.lockstep.storage.ByteSlice;
 import io.lockstep.storage.ScannedEntry;
 import io.lockstep.storage.StateStore;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -37,9 +38,9 @@ final class LeaderRows implements RowReader {
     private @Nullable KnownRows knownRows;
 
     /** Temporaries that the leaders of a lane share, so that they stay in the CPU cache. */
-    record Scratch(RowChangeCursor change, RowKey key, ByteSlice row) {
+    record Scratch(RowChangeCursor change, RowKey key, ByteSlice row, IntArrayList keyHashes) {
         Scratch() {
-            this(new RowChangeCursor(), new RowKey(), new ByteSlice());
+            this(new RowChangeCursor(), new RowKey(), new ByteSlice(), new IntArrayList());
         }
 
         /** Drops the references to rows, which may be wide. */
@@ -137,6 +138,7 @@ final class LeaderRows implements RowReader {
                 knownRows = null;
             }
         }
+        keyFilters.flushInsertions();
         change.clear();
         row.clear();
     }

@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import io.lockstep.shard.change.RowKey;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class TableKeyFilters {
     private static final int FIRST_SCAN_INSERTION_COUNT = 256;
     private static final int MAX_SCANNED_ROWS_PER_INSERTION = 64;
+    private static final int MAX_BUFFERED_HASH_COUNT = 256;
 
     /** Bounds the states of dropped tables. */
     private static final int MAX_TABLE_COUNT = 256;
@@ -51,12 +53,14 @@ final class TableKeyFilters {
     private final LeaderServices services;
     private final Supplier<FrozenRows> freezer;
     private final Int2ObjectMap<TableState> incompleteTables = new Int2ObjectOpenHashMap<>();
+    private final IntArrayList insertedHashes;
     private Coverage coverage;
 
     TableKeyFilters(int shardId, LeaderServices services, Supplier<FrozenRows> freezer) {
         this.shardId = shardId;
         this.services = services;
         this.freezer = freezer;
+        this.insertedHashes = services.rowScratch.keyHashes();
         this.coverage = new Coverage(services.keyFilter, new int[0]);
     }
 
@@ -64,20 +68,27 @@ final class TableKeyFilters {
         return coverage;
     }
 
-    /** Records a row that the rows returned by the freezer now include. */
+    /** Records a row that the rows returned by the freezer now include. {@link #flushInsertions} must follow before the next look-up. */
     void onInserted(RowKey rowKey) {
+        if (insertedHashes.size() == MAX_BUFFERED_HASH_COUNT) {
+            flushInsertions();
+        }
         int storageId = rowKey.keySpace();
         if (coverage.includes(storageId)) {
-            coverage.filter().add(rowKey.getHash());
+            insertedHashes.add(rowKey.getHash());
             return;
         }
         TableState table = incompleteTables.computeIfAbsent(storageId, _ -> new TableState());
         if (table.scan != null) {
-            coverage.filter().add(rowKey.getHash());
+            insertedHashes.add(rowKey.getHash());
         }
         if (++table.insertionCount >= table.nextScanInsertionCount && !table.isScanning) {
             continueScan(storageId, table);
         }
+    }
+
+    void flushInsertions() {
+        coverage.filter().drainFrom(insertedHashes);
     }
 
     void onCatalogChanged() {
