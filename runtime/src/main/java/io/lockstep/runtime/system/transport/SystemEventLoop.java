@@ -26,7 +26,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * An event loop on its own thread. An iteration handles IO and timers, then queued tasks, then low-priority tasks, and
- * flushes after each kind of task.
+ * flushes after each of the three.
  */
 public final class SystemEventLoop implements EventLoop {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -178,6 +178,8 @@ public final class SystemEventLoop implements EventLoop {
 
     private void run() {
         while (!io.isTerminated()) {
+            // The replies to what has just arrived must not wait for the queued tasks, which may take milliseconds.
+            flushOutput();
             runTaskRounds();
             runAndFlush(lowPriorityTasks);
             if (localTasks.isEmpty() && lowPriorityTasks.isEmpty()) {
@@ -204,6 +206,10 @@ public final class SystemEventLoop implements EventLoop {
         for (int remaining = tasks.size(); remaining > 0; remaining--) {
             runGuarded(tasks.remove());
         }
+        flushOutput();
+    }
+
+    private void flushOutput() {
         drain(afterEventTasks);
         drain(socketFlushes);
     }
