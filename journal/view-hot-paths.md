@@ -13,6 +13,8 @@ a write about 20 us on each replica against a goal of 6.
 | Order history / dashboard / product page | 16.0 / 12.3 / 3.2 | 13.4 / 10.8 / 2.5 | 8.6 / 7.0 / 2.1 |
 | Write | 18.7 | 15.0 | 12.5 |
 
+[view-in-place.md](view-in-place.md) records the layout that replaced this one.
+
 ## Method
 
 `ViewStorageBenchmark` interleaves the real read and write mix. The machine was shared, and the same code varied by a
