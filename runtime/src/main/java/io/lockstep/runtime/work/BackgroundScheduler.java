@@ -23,8 +23,6 @@ public final class BackgroundScheduler implements ThreadFactory {
     private static final long MAX_CHARGE_NANOS = MILLISECONDS.toNanos(2);
     /** The guaranteed share of the loops' cores. If that is too little, backpressure idles the loops, which raises it. */
     private static final double MIN_SHARE = 0.1;
-    /** Below 1, so that the share shrinks when background work is all that keeps the loops from running. */
-    private static final double SHARE_OF_SPARE_CORES = 0.7;
 
     private final int loopCount;
     private final LongSupplier loopCpuClock;
@@ -38,7 +36,7 @@ public final class BackgroundScheduler implements ThreadFactory {
     public BackgroundScheduler(int loopCount, LongSupplier loopCpuClock, long nowNanos) {
         this.loopCount = loopCount;
         this.loopCpuClock = loopCpuClock;
-        this.allowedCores = SHARE_OF_SPARE_CORES * loopCount;
+        this.allowedCores = loopCount;
         this.sampleNanos = nowNanos;
         this.nextSliceNanos = nowNanos;
     }
@@ -84,7 +82,9 @@ public final class BackgroundScheduler implements ThreadFactory {
         if (nowNanos - sampleNanos >= USAGE_INTERVAL_NANOS) {
             long loopCpuNanos = loopCpuClock.getAsLong();
             double usedCores = (double) (loopCpuNanos - sampledLoopCpuNanos) / (nowNanos - sampleNanos);
-            allowedCores = Math.max(MIN_SHARE * loopCount, SHARE_OF_SPARE_CORES * (loopCount - usedCores));
+            double spareShare = 1 - usedCores / loopCount;
+            // Squared, so that the share shrinks when background work is all that keeps the loops from running.
+            allowedCores = loopCount * Math.max(MIN_SHARE, spareShare * spareShare);
             sampleNanos = nowNanos;
             sampledLoopCpuNanos = loopCpuNanos;
         }
