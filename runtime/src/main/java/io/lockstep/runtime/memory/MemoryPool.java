@@ -153,7 +153,8 @@ public final class MemoryPool {
 
     @Override
     public String toString() {
-        return "memory pool \"" + name + "\" (" + reservedBytes + " of " + capacityBytes + " bytes reserved)";
+        return "memory pool \"" + name + "\" (" + reservedBytes + " of " + capacityBytes + " bytes reserved"
+                + (membership == null ? "" : membership.describeUsage()) + ")";
     }
 
     private boolean tryAdd(long byteCount) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lockstep.runtime.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
@@ -86,7 +87,10 @@ public final class MemoryReserve {
     private boolean hasWaiterBeyond(BiPredicate<Member, Long> exceedsLimit) {
         return members.stream().anyMatch(member -> {
             long byteCount = member.pool.getAwaitedBytes();
-            return byteCount > 0 && member.isLargeAfterAdding(byteCount) && exceedsLimit.test(member, byteCount);
+            return byteCount > 0
+                    && member.lifetime != Lifetime.SESSION
+                    && member.isLargeAfterAdding(byteCount)
+                    && exceedsLimit.test(member, byteCount);
         });
     }
 
@@ -120,6 +124,11 @@ public final class MemoryReserve {
 
         MemoryReserve reserve() {
             return MemoryReserve.this;
+        }
+
+        String describeUsage() {
+            return "; the pools that share the reserve of " + total.getCapacityBytes() + " bytes hold "
+                    + total.getReservedBytes();
         }
 
         /** Adds {@code byteCount} to the pool if both it and the reserve have room. */
@@ -181,13 +190,19 @@ public final class MemoryReserve {
 
         /** Nothing can wait for this memory, so it must leave room for the requests that would release it. */
         private boolean admitsSessionGrowth(long byteCount) {
-            long heldBytes = listMembers(Lifetime.SESSION)
+            LongSummaryStatistics others = listMembers(Lifetime.SESSION)
+                    .filter(member -> !member.equals(this))
                     .mapToLong(member -> member.pool.getReservedBytes())
-                    .sum();
+                    .summaryStatistics();
             long capacityBytes = total.getCapacityBytes();
-            return heldBytes - pool.getReservedBytes() <= capacityBytes / 8
-                    || heldBytes + byteCount
-                            <= (exceedsLimit(byteCount) || hasBlockedRequest() ? capacityBytes / 2 : capacityBytes);
+            if (others.getSum() <= capacityBytes / 8) {
+                return true;
+            }
+            // Under pressure, a statement that fills one pool still needs room for a row in another.
+            long limitBytes = exceedsLimit(byteCount) || hasBlockedRequest()
+                    ? Math.clamp(others.getMax() + capacityBytes / 4, capacityBytes / 2, capacityBytes)
+                    : capacityBytes;
+            return others.getSum() + pool.getReservedBytes() + byteCount <= limitBytes;
         }
 
         private boolean isLargeAfterAdding(long byteCount) {

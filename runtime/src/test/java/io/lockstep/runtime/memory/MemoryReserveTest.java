@@ -49,8 +49,8 @@ class MemoryReserveTest {
         writes.forceReserve(40);
         assertThat(transactions.fitsReserve(50)).isTrue();
         requestBytes(arrays, 80);
-        assertThat(transactions.fitsReserve(20)).isFalse();
-        assertThat(transactions.fitsReserve(10)).isTrue();
+        assertThat(transactions.fitsReserve(26)).isFalse();
+        assertThat(transactions.fitsReserve(25)).isTrue();
     }
 
     @Test
