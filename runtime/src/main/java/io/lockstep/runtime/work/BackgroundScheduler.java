@@ -23,6 +23,8 @@ public final class BackgroundScheduler implements ThreadFactory {
     private static final long MAX_CHARGE_NANOS = MILLISECONDS.toNanos(2);
     /** The guaranteed share of the loops' cores. If that is too little, backpressure idles the loops, which raises it. */
     private static final double MIN_SHARE = 0.1;
+    /** Below 1, so that loops which become busy get the time to show it. */
+    private static final double MAX_SHARE = 0.95;
 
     private final int loopCount;
     private final LongSupplier loopCpuClock;
@@ -84,7 +86,7 @@ public final class BackgroundScheduler implements ThreadFactory {
             double usedCores = (double) (loopCpuNanos - sampledLoopCpuNanos) / (nowNanos - sampleNanos);
             double spareShare = 1 - usedCores / loopCount;
             // Squared, so that the share shrinks when background work is all that keeps the loops from running.
-            allowedCores = loopCount * Math.max(MIN_SHARE, spareShare * spareShare);
+            allowedCores = loopCount * Math.clamp(spareShare * spareShare, MIN_SHARE, MAX_SHARE);
             sampleNanos = nowNanos;
             sampledLoopCpuNanos = loopCpuNanos;
         }

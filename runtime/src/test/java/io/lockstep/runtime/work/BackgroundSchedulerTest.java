@@ -14,9 +14,9 @@ class BackgroundSchedulerTest {
 
     @Test
     void adaptsShareToLoadOfLoop() {
-        assertThat(measureShare(false)).isCloseTo(1, within(0.01));
+        assertThat(measureShare(false)).isCloseTo(0.95, within(0.01));
         assertThat(measureShare(true)).isCloseTo(0.1, within(0.01));
-        assertThat(measureShare(false)).isCloseTo(1, within(0.01));
+        assertThat(measureShare(false)).isCloseTo(0.95, within(0.01));
     }
 
     /** Runs one background thread on the core of one loop, in virtual time. */
