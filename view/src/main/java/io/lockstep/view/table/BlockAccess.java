@@ -44,6 +44,9 @@ public final class BlockAccess {
     /** An edit takes far less time than so many attempts. */
     private static final int MAX_LOCK_ATTEMPTS = 2048;
 
+    /** About a second. A writer that has failed never unlocks, and the repeated read then finds its replica closed. */
+    private static final int MAX_BLOCKING_LOCK_ATTEMPTS = 20_000;
+
     private final VersionFilter versions = new VersionFilter();
     private final boolean mayBlock;
     private final long memoryLimitBytes;
@@ -233,7 +236,7 @@ public final class BlockAccess {
     private void awaitWriter(int attempt) {
         if (attempt < MAX_LOCK_ATTEMPTS) {
             Thread.onSpinWait();
-        } else if (mayBlock) {
+        } else if (mayBlock && attempt < MAX_BLOCKING_LOCK_ATTEMPTS) {
             LockSupport.parkNanos(1);
         } else {
             hasMissed = true;

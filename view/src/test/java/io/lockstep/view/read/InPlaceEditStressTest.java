@@ -92,7 +92,8 @@ class InPlaceEditStressTest {
                 long customer = random.nextInt(CUSTOMER_COUNT);
                 int limit = random.nextInt(8) == 0 ? ORDER_COUNT : 4;
                 byte[] key = KeyCodec.encodeValue(customer);
-                var request = new ReadRequest(0, key, KeyCodec.prefixEnd(key), false, 0, limit, 0, false);
+                var request =
+                        new ReadRequest(0, key, KeyCodec.prefixEnd(key), random.nextInt(4) == 0, 0, limit, 0, false);
                 output.reset();
                 long cut = Math.max(
                         ORDER_COUNT,
@@ -100,16 +101,17 @@ class InPlaceEditStressTest {
                 if (reader.read(program, tables, request, cut, output) != null) {
                     assertThat(output.toByteArray())
                             .as("customer %s at cut %s", customer, cut)
-                            .isEqualTo(computePage(customer, limit, cut));
+                            .isEqualTo(computePage(customer, request, cut));
                     checkedReadCount.incrementAndGet();
                 }
             }
         }
     }
 
-    private static byte[] computePage(long customer, int limit, long cut) {
+    private static byte[] computePage(long customer, ReadRequest request, long cut) {
         List<Object[]> rows = new ArrayList<>();
-        for (long id = cut; id >= getOldestId(cut) && rows.size() < limit; id--) {
+        for (long index = 0; index <= cut - getOldestId(cut) && rows.size() < request.limit(); index++) {
+            long id = request.isReverse() ? getOldestId(cut) + index : cut - index;
             if (id % CUSTOMER_COUNT == customer) {
                 rows.add(ObjectArrays.concat(createOrder(id), createName(cut - (cut - id) % PRODUCT_COUNT)));
             }

@@ -8,21 +8,25 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockAccessTest {
 
     private final EpochReclaimer reclaimer = new EpochReclaimer(new Arena(1 << 20, Long.MAX_VALUE));
     private final BlockAccess access = new BlockAccess(false, Long.MAX_VALUE);
 
-    @Test
-    void doesNotHoldEventLoopWhileWriterIsSuspended() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void abandonsReadOfBlockThatStaysLocked(boolean mayBlock) {
+        var reader = new BlockAccess(mayBlock, Long.MAX_VALUE);
         var blocks = new BlockTable(reclaimer, BlockKind.PAGE_CHUNKS, 0);
         int id = blocks.add(BlockFormat.createEmptyBlock(), 0, BlockFormat.HEADER_BYTES);
         BlockFormat.startEdit(blocks.getSlot(id));
 
-        access.appendEntries(blocks, id, blocks.getSlot(id), 1);
+        reader.appendEntries(blocks, id, blocks.getSlot(id), 1);
 
-        assertThat(access.hasMissed()).isTrue();
+        assertThat(reader.hasMissed()).isTrue();
     }
 
     @Test
