@@ -43,6 +43,9 @@ final class RocksStateStore implements StateStore {
     private final Path directory;
     private final RocksDB database;
     private final RocksIngestion ingestion;
+    /** The length of the key prefixes in the filters, or 0. */
+    private final int prefixBytes;
+
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     /**
      * Only for batches without range deletions. Under concurrent writes RocksDB uses one hint for the skip list of keys
@@ -56,7 +59,8 @@ final class RocksStateStore implements StateStore {
 
     private boolean closed;
 
-    RocksStateStore(String name, Path directory, Options options, RocksDB database) {
+    RocksStateStore(String name, Path directory, Options options, int prefixBytes, RocksDB database) {
+        this.prefixBytes = prefixBytes;
         this.name = name;
         this.directory = directory;
         this.database = database;
@@ -97,11 +101,15 @@ final class RocksStateStore implements StateStore {
         if (Arrays.compareUnsigned(from, to) >= 0) {
             return;
         }
+        // Narrower ranges are mostly in prefixes that every run has, where probing the filters only adds cost.
+        boolean usesPrefixFilters = prefixBytes > 0 && Arrays.mismatch(from, to) == prefixBytes;
         try (Slice lowerBound = new Slice(from);
                 Slice upperBound = new Slice(to);
                 ReadOptions options = new ReadOptions()
                         .setSnapshot(snapshot)
                         .setFillCache(fillsCache)
+                        .setPrefixSameAsStart(usesPrefixFilters)
+                        .setTotalOrderSeek(!usesPrefixFilters)
                         .setIterateLowerBound(lowerBound)
                         .setIterateUpperBound(upperBound);
                 RocksIterator iterator = database.newIterator(options)) {

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -42,6 +44,7 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
     }
 
     private final Path directory;
+    private final long memoryBytes;
     private final LRUCache cache;
     private final WriteBufferManager writeBuffers;
     private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
@@ -53,10 +56,12 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
             .setMaxSizeAmplificationPercent(150);
     private final Options options;
     private final Options blobOptions;
+    private final Map<Integer, Options> optionsByPrefixBytes = new ConcurrentHashMap<>();
 
     /** Creates a factory whose stores together use about {@code memoryBytes} outside the heap. */
     public RocksStateStoreFactory(Path directory, long memoryBytes) {
         this.directory = directory;
+        this.memoryBytes = memoryBytes;
         this.cache = new LRUCache(memoryBytes, -1, false, 0.5);
         this.writeBuffers = new WriteBufferManager(memoryBytes / 2, cache);
         this.options = createOptions(memoryBytes);
@@ -115,19 +120,30 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
 
     @Override
     public StateStore open(String name) {
-        return open(name, options);
+        return open(name, options, 0);
+    }
+
+    @Override
+    public StateStore openWithScanPrefix(String name, int prefixBytes) {
+        // The filters then hold the prefixes too, so a seek skips the sorted runs without its prefix.
+        return open(
+                name,
+                optionsByPrefixBytes.computeIfAbsent(
+                        prefixBytes, _ -> createOptions(memoryBytes).useCappedPrefixExtractor(prefixBytes)),
+                prefixBytes);
     }
 
     @Override
     public StateStore openWithShortLivedValues(String name) {
-        return open(name, blobOptions);
+        return open(name, blobOptions, 0);
     }
 
-    private StateStore open(String name, Options storeOptions) {
+    private StateStore open(String name, Options storeOptions, int prefixBytes) {
         try {
             Path path = DurableFiles.createDirectories(directory.resolve(name));
             checkCurrentFile(path);
-            return new RocksStateStore(name, path, storeOptions, RocksDB.open(storeOptions, path.toString()));
+            return new RocksStateStore(
+                    name, path, storeOptions, prefixBytes, RocksDB.open(storeOptions, path.toString()));
         } catch (RocksDBException e) {
             throw RocksStateStore.translateException(name, e);
         } catch (IOException e) {
@@ -187,6 +203,7 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
     public void close() {
         options.close();
         blobOptions.close();
+        optionsByPrefixBytes.values().forEach(Options::close);
         compaction.close();
         bloomFilter.close();
         writeBuffers.close();

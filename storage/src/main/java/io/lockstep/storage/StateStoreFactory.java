@@ -16,6 +16,11 @@ public interface StateStoreFactory {
         return open(name);
     }
 
+    /** Opens a store that speeds up wide scans of the keys that share their first {@code prefixBytes}, such as a table. */
+    default StateStore openWithScanPrefix(String name, int prefixBytes) {
+        return open(name);
+    }
+
     List<String> listNames();
 
     /** Deletes a store that is not open. */

@@ -65,7 +65,7 @@ public final class ShardStore implements AutoCloseable {
     }
 
     private StateStore openAndLoad() {
-        StateStore store = factory.open(namePrefix + generation);
+        StateStore store = factory.openWithScanPrefix(namePrefix + generation, StorageKeys.TABLE_PREFIX_BYTES);
         try {
             byte[] end = KeyCodec.prefixEnd(new byte[0]);
             byte[] key = StorageKeys.findFirst(store, new byte[0], end);
