@@ -101,7 +101,7 @@ final class PeerAcceptor extends SimpleChannelInboundHandler<ByteBuf> {
         channel.pipeline().replace(this, null, new PeerReceiver(network, transcript.dialerId()));
         channel.pipeline().remove(LengthFieldBasedFrameDecoder.class);
         byte[] proof = hello.signAsAcceptor(settings.secret());
-        Sockets.send(channel, PeerProtocol.createFrame(channel.alloc(), proof, proof.length));
+        Sockets.send(channel, PeerProtocol.createFrame(channel.alloc(), proof, 0, proof.length));
     }
 
     @Override

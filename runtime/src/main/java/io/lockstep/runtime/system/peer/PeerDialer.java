@@ -82,7 +82,7 @@ final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
                 version);
         hello = Hello.sign(PeerProtocol.TRANSCRIPT_CODEC.encode(transcript), settings.secret());
         byte[] encoded = PeerProtocol.HELLO_CODEC.encode(hello);
-        Sockets.send(context.channel(), PeerProtocol.createFrame(context.alloc(), encoded, encoded.length));
+        Sockets.send(context.channel(), PeerProtocol.createFrame(context.alloc(), encoded, 0, encoded.length));
     }
 
     @Override

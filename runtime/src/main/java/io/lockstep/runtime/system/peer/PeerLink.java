@@ -8,6 +8,7 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.system.transport.SocketWriter;
 import io.lockstep.runtime.system.transport.Sockets;
 import io.lockstep.runtime.system.transport.SystemEventLoop;
 import io.netty.buffer.ByteBuf;
@@ -16,9 +17,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +43,10 @@ final class PeerLink {
     private final FrameBuffers buffers = FrameBuffers.getCurrent();
     private final SendBacklog backlog;
     private final List<byte[]> attachments = new ArrayList<>();
+    /** The next frame, which starts with room for its length. */
     private @Nullable ByteWriter pending;
-    private @Nullable Channel channel;
+
+    private @Nullable SocketWriter socket;
     private boolean isConnecting;
 
     PeerLink(PeerNetwork network, SystemEventLoop loop, int peerId, int lane) {
@@ -61,6 +64,7 @@ final class PeerLink {
         }
         if (pending == null) {
             pending = buffers.acquireBuffer();
+            pending.writeInt(0);
             pending.setAttachments(attachments);
             loop.scheduleSocketFlush(this::flush);
         }
@@ -75,9 +79,9 @@ final class PeerLink {
     }
 
     private boolean isCongested() {
-        return channel == null
+        return socket == null
                 ? backlog.getSizeBytes() + (pending == null ? 0 : pending.size()) > MAX_BYTES_WHILE_CONNECTING
-                : !channel.isWritable() || backlog.getSizeBytes() > MAX_BACKLOG_BYTES;
+                : !socket.isWritable() || backlog.getSizeBytes() > MAX_BACKLOG_BYTES;
     }
 
     /** Queues the last of {@code messages} with its attachments, after a frame of the earlier ones. */
@@ -86,13 +90,12 @@ final class PeerLink {
             network.metrics().droppedMessages().increment();
             messages.setSize(lastOffset);
         } else {
-            backlog.addFrame(createFrame(messages.array(), lastOffset));
+            backlog.addFrame(copyFrame(messages, Integer.BYTES, lastOffset));
             for (byte[] attachment : attachments) {
                 network.metrics().sentBytes().increment(attachment.length);
                 backlog.addAttachment(attachment, isDroppable);
             }
-            byte[] lastMessage = Arrays.copyOfRange(messages.array(), lastOffset, messages.size());
-            backlog.addFrame(createFrame(lastMessage, lastMessage.length));
+            backlog.addFrame(copyFrame(messages, lastOffset, messages.size()));
             clearPending();
         }
         attachments.clear();
@@ -102,28 +105,33 @@ final class PeerLink {
         if (isConnecting || (pending == null && backlog.getSizeBytes() == 0)) {
             return;
         }
-        Channel connected = channel;
+        SocketWriter connected = socket;
         if (connected == null) {
             isConnecting = true;
             loop.runBlocking(() -> network.resolvePeer(peerId), this::connect, _ -> onDisconnected());
             return;
         }
-        if (pending != null) {
-            ByteBuf frame = createFrame(pending.array(), pending.size());
-            clearPending();
-            if (backlog.getSizeBytes() == 0) {
-                Sockets.send(connected, frame);
-                return;
+        if (pending != null && backlog.getSizeBytes() == 0) {
+            countFrame(pending.size() - Integer.BYTES);
+            pending.setInt(0, pending.size() - Integer.BYTES);
+            connected.write(pending.array(), 0, pending.size());
+        } else {
+            if (pending != null) {
+                backlog.addFrame(copyFrame(pending, Integer.BYTES, pending.size()));
             }
-            backlog.addFrame(frame);
+            backlog.drainTo(connected);
         }
-        backlog.drainTo(connected);
+        clearPending();
     }
 
-    private ByteBuf createFrame(byte[] content, int length) {
+    private ByteBuf copyFrame(ByteWriter messages, int fromOffset, int toOffset) {
+        countFrame(toOffset - fromOffset);
+        return PeerProtocol.createFrame(ByteBufAllocator.DEFAULT, messages.array(), fromOffset, toOffset - fromOffset);
+    }
+
+    private void countFrame(int length) {
         network.metrics().sentFrames().increment();
         network.metrics().sentBytes().increment(length);
-        return PeerProtocol.createFrame(channel == null ? ByteBufAllocator.DEFAULT : channel.alloc(), content, length);
     }
 
     private void connect(InetSocketAddress address) {
@@ -133,7 +141,10 @@ final class PeerLink {
         Cancellable timeout = loop.schedule(PeerProtocol.HANDSHAKE_TIMEOUT_NANOS, () -> Sockets.close(dialed));
         dialed.pipeline().addLast(new PeerDialer(network, peerId, lane, () -> {
             timeout.cancel();
-            channel = dialed;
+            socket = new SocketWriter(dialed);
+            if (dialed.pipeline().get(SslHandler.class) != null) {
+                socket.markEncrypted();
+            }
             isConnecting = false;
             flush();
         }));
@@ -147,7 +158,7 @@ final class PeerLink {
     }
 
     private void onDisconnected() {
-        channel = null;
+        socket = null;
         isConnecting = true;
         clearPending();
         backlog.clear();

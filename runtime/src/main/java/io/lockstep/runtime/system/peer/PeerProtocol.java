@@ -107,8 +107,8 @@ final class PeerProtocol {
         }
     }
 
-    static ByteBuf createFrame(ByteBufAllocator allocator, byte[] content, int length) {
-        return allocator.ioBuffer(Integer.BYTES + length).writeInt(length).writeBytes(content, 0, length);
+    static ByteBuf createFrame(ByteBufAllocator allocator, byte[] content, int offset, int length) {
+        return allocator.ioBuffer(Integer.BYTES + length).writeInt(length).writeBytes(content, offset, length);
     }
 
     static ByteBuf createAttachmentHeader(int length, boolean isDroppable) {

@@ -1,9 +1,9 @@
 package io.lockstep.runtime.system.peer;
 
 import io.lockstep.runtime.memory.LargeArrays;
+import io.lockstep.runtime.system.transport.SocketWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import java.util.ArrayDeque;
@@ -24,7 +24,7 @@ final class SendBacklog {
     private final LargeArrays largeArrays;
     private final ArrayDeque<Item> items = new ArrayDeque<>();
     private long sizeBytes;
-    private @Nullable Channel writingChannel;
+    private @Nullable SocketWriter activeSocket;
 
     SendBacklog(Executor loop, LargeArrays largeArrays) {
         this.loop = loop;
@@ -46,15 +46,15 @@ final class SendBacklog {
     }
 
     /** Starts writing, unless it has started. */
-    void drainTo(Channel channel) {
-        if (writingChannel == null) {
-            writingChannel = channel;
-            writeSlice(channel);
+    void drainTo(SocketWriter socket) {
+        if (activeSocket == null) {
+            activeSocket = socket;
+            writeSlice(socket);
         }
     }
 
     void clear() {
-        writingChannel = null;
+        activeSocket = null;
         while (!items.isEmpty()) {
             removeFirstItem();
         }
@@ -66,8 +66,8 @@ final class SendBacklog {
         sizeBytes += item.bytes().readableBytes();
     }
 
-    private void writeSlice(Channel channel) {
-        if (!channel.equals(writingChannel)) {
+    private void writeSlice(SocketWriter socket) {
+        if (!socket.equals(activeSocket)) {
             return;
         }
         ChannelFuture lastWrite = null;
@@ -80,13 +80,13 @@ final class SendBacklog {
             if (!bytes.isReadable()) {
                 removeFirstItem();
             }
-            lastWrite = channel.write(slice).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            lastWrite = socket.enqueue(slice).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         }
         if (lastWrite == null) {
-            writingChannel = null;
+            activeSocket = null;
         } else {
-            lastWrite.addListener(_ -> loop.execute(() -> writeSlice(channel)));
-            channel.flush();
+            lastWrite.addListener(_ -> loop.execute(() -> writeSlice(socket)));
+            socket.channel().flush();
         }
     }
 

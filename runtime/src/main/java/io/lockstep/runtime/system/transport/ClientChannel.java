@@ -8,15 +8,12 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.EventLoop;
-import io.lockstep.runtime.os.SocketCalls;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +27,13 @@ public final class ClientChannel extends ChannelInboundHandlerAdapter implements
     private static final long CLOSE_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
     private final Channel channel;
+    private final SocketWriter writer;
     private final int lane;
     private final EventLoop loop;
     private final @Nullable ClientEncryption tls;
     private final boolean exceedsLimit;
     private final Function<Connection, ConnectionHandler> acceptor;
     private @Nullable ConnectionHandler handler;
-    private boolean isEncrypted;
-    private boolean mayHaveQueuedOutput;
 
     public ClientChannel(
             Channel channel,
@@ -47,6 +43,7 @@ public final class ClientChannel extends ChannelInboundHandlerAdapter implements
             boolean exceedsLimit,
             Function<Connection, ConnectionHandler> acceptor) {
         this.channel = channel;
+        this.writer = new SocketWriter(channel);
         this.lane = lane;
         this.loop = loop;
         this.tls = tls;
@@ -62,35 +59,12 @@ public final class ClientChannel extends ChannelInboundHandlerAdapter implements
 
     @Override
     public void write(byte[] bytes, int offset, int length) {
-        int sentBytes = trySendDirectly(bytes, offset, length);
-        if (sentBytes < length) {
-            // Netty waits until the socket has room, or closes the channel if the socket has failed.
-            int remainingBytes = length - sentBytes;
-            Sockets.send(
-                    channel,
-                    channel.alloc().ioBuffer(remainingBytes).writeBytes(bytes, offset + sentBytes, remainingBytes));
-            mayHaveQueuedOutput = true;
-        }
-    }
-
-    private int trySendDirectly(byte[] bytes, int offset, int length) {
-        // Only this thread closes the channel, so the descriptor of an open one cannot be reused during the call.
-        return !isEncrypted && channel instanceof UnixChannel socket && socket.isOpen() && !hasQueuedOutput()
-                ? SocketCalls.trySend(socket.fd().intValue(), bytes, offset, length)
-                : 0;
-    }
-
-    private boolean hasQueuedOutput() {
-        if (mayHaveQueuedOutput) {
-            ChannelOutboundBuffer queue = channel.unsafe().outboundBuffer();
-            mayHaveQueuedOutput = queue == null || !queue.isEmpty();
-        }
-        return mayHaveQueuedOutput;
+        writer.write(bytes, offset, length);
     }
 
     @Override
     public boolean isWritable() {
-        return !mayHaveQueuedOutput || channel.isWritable();
+        return writer.isWritable();
     }
 
     @Override
@@ -120,7 +94,7 @@ public final class ClientChannel extends ChannelInboundHandlerAdapter implements
 
     @Override
     public void startTls() {
-        isEncrypted = true;
+        writer.markEncrypted();
         channel.pipeline()
                 .addFirst(
                         new SharedReadBuffer.CopyingHandler(),
