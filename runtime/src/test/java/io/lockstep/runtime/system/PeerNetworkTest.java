@@ -95,6 +95,26 @@ class PeerNetworkTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptorRepliesOnTheConnectionOfTheFirstProcessWithAnId(boolean tls) throws Exception {
+        InetSocketAddress serverAddress = findFreeAddress();
+        try (SystemRuntime server = startNode(1, serverAddress, SECRET, tls);
+                SystemRuntime caller = startWithoutListening(0, findFreeAddress(), SECRET, tls);
+                SystemRuntime duplicate = startWithoutListening(0, serverAddress, SECRET, tls)) {
+            Address callerAddress = new Address(0, 0, 1);
+            Endpoint replier = server.network().bindEphemeral(ECHO.lane(), (_, _) -> {});
+            server.network().bind(ECHO, replier::send);
+            BlockingQueue<SystemRuntime> receivers = new LinkedBlockingQueue<>();
+            for (SystemRuntime process : List.of(caller, duplicate)) {
+                process.network().setPeerAddress(1, "127.0.0.1:" + serverAddress.getPort());
+                Endpoint endpoint = process.network().bind(callerAddress, (_, _) -> receivers.add(process));
+                process.loop(0).execute(() -> endpoint.send(ECHO, new Payload(new byte[1])));
+                assertThat(receivers.poll(60, SECONDS)).isSameAs(caller);
+            }
+        }
+    }
+
     @Test
     void refusesPlaintextWhereTlsIsRequired() throws Exception {
         assertThat(callEcho(SECRET, false, true, new Payload(new byte[1]), 2)).isEmpty();
@@ -128,6 +148,13 @@ class PeerNetworkTest {
 
     private SystemRuntime startNode(int nodeId, InetSocketAddress address, String secret, boolean tls)
             throws IOException {
+        SystemRuntime runtime = startWithoutListening(nodeId, address, secret, tls);
+        runtime.listenForPeers(address);
+        return runtime;
+    }
+
+    private SystemRuntime startWithoutListening(int nodeId, InetSocketAddress address, String secret, boolean tls)
+            throws IOException {
         PeerSettings settings =
                 new PeerSettings(nodeId, "127.0.0.1:" + address.getPort(), new ClusterSecret(secret), tls);
         SystemRuntime runtime = new SystemRuntime(
@@ -138,7 +165,6 @@ class PeerNetworkTest {
                 new MemoryPool("large_arrays", 64 << 20),
                 new SimpleMeterRegistry());
         runtime.start();
-        runtime.listenForPeers(address);
         return runtime;
     }
 

@@ -98,7 +98,10 @@ final class PeerAcceptor extends SimpleChannelInboundHandler<ByteBuf> {
                 version);
         timeout.cancel();
         network.setPeerAddress(transcript.dialerId(), transcript.dialerAddress());
-        channel.pipeline().replace(this, null, new PeerReceiver(network, transcript.dialerId()));
+        PeerReceiver receiver = new PeerReceiver(network, transcript.dialerId());
+        receiver.setFirstMessageListener((sender, destination) ->
+                network.offerChannel(channel, transcript.dialerAddress(), sender, destination));
+        channel.pipeline().replace(this, null, receiver);
         channel.pipeline().remove(LengthFieldBasedFrameDecoder.class);
         byte[] proof = hello.signAsAcceptor(settings.secret());
         Sockets.send(channel, PeerProtocol.createFrame(channel.alloc(), proof, 0, proof.length));

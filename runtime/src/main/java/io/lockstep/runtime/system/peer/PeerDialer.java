@@ -8,12 +8,13 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.FixedLengthFrameDecoder;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The dialer's side of the handshake in {@link PeerProtocol}. */
+/** The dialer's side of the handshake in {@link PeerProtocol}. It then hands over to a {@link PeerReceiver}. */
 final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
     private static final Logger LOG = LoggerFactory.getLogger(PeerDialer.class);
 
@@ -49,6 +50,8 @@ final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
         if (hello == null) {
             sendHello(context, frame);
         } else if (MessageDigest.isEqual(ByteBufUtil.getBytes(frame), hello.signAsAcceptor(settings.secret()))) {
+            context.pipeline().replace(this, null, new PeerReceiver(network, peerId));
+            context.pipeline().remove(LengthFieldBasedFrameDecoder.class);
             onAuthenticated.run();
         } else {
             LOG.warn(

@@ -23,7 +23,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Batches the messages of one event loop to one lane of one peer, and connects on demand. */
+/**
+ * Batches the messages of one event loop to one lane of one peer, and connects on demand. It shares its connection with
+ * the link in the opposite direction, so that frames carry TCP's acknowledgements, which halves the packets.
+ */
 final class PeerLink {
     private static final int FLUSH_THRESHOLD_BYTES = 256 << 10;
     private static final int MAX_BYTES_WHILE_CONNECTING = 4 << 20;
@@ -47,7 +50,11 @@ final class PeerLink {
     private @Nullable ByteWriter pending;
 
     private @Nullable SocketWriter socket;
-    private boolean isConnecting;
+    /** The advertised address of the process at the other end of {@link #socket}. */
+    private @Nullable String connectedAddress;
+
+    /** Includes the delay after a failure. */
+    private boolean isDialing;
 
     PeerLink(PeerNetwork network, SystemEventLoop loop, int peerId, int lane) {
         this.network = network;
@@ -78,6 +85,20 @@ final class PeerLink {
         }
     }
 
+    /**
+     * Takes a connection on which the peer has started to send. If both sides have dialed, the connection of the lower
+     * node id wins, unless it comes from a second process with that id.
+     */
+    void offerChannel(Channel accepted, String dialerAddress) {
+        boolean hasPeerPriority = peerId < network.settings().nodeId();
+        if (socket == null
+                ? hasPeerPriority || !isDialing
+                : hasPeerPriority && dialerAddress.equals(connectedAddress)) {
+            configureChannel(accepted);
+            useChannel(accepted, dialerAddress);
+        }
+    }
+
     private boolean isCongested() {
         return socket == null
                 ? backlog.getSizeBytes() + (pending == null ? 0 : pending.size()) > MAX_BYTES_WHILE_CONNECTING
@@ -102,13 +123,12 @@ final class PeerLink {
     }
 
     private void flush() {
-        if (isConnecting || (pending == null && backlog.getSizeBytes() == 0)) {
+        if (pending == null && backlog.getSizeBytes() == 0) {
             return;
         }
         SocketWriter connected = socket;
         if (connected == null) {
-            isConnecting = true;
-            loop.runBlocking(() -> network.resolvePeer(peerId), this::connect, _ -> onDisconnected());
+            startDialing();
             return;
         }
         if (pending != null && backlog.getSizeBytes() == 0) {
@@ -134,38 +154,87 @@ final class PeerLink {
         network.metrics().sentBytes().increment(length);
     }
 
-    private void connect(InetSocketAddress address) {
+    private void startDialing() {
+        if (!isDialing) {
+            isDialing = true;
+            String peerAddress = network.findPeerAddress(peerId);
+            if (peerAddress == null) {
+                delayDialing();
+            } else {
+                loop.runBlocking(
+                        () -> PeerNetwork.resolveAddress(peerAddress),
+                        resolved -> connect(resolved, peerAddress),
+                        _ -> delayDialing());
+            }
+        }
+    }
+
+    private void connect(InetSocketAddress resolved, String peerAddress) {
         Channel dialed = Sockets.createChannel();
-        dialed.config().setWriteBufferWaterMark(CONGESTION_LIMITS).setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
-        dialed.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
+        configureChannel(dialed);
         Cancellable timeout = loop.schedule(PeerProtocol.HANDSHAKE_TIMEOUT_NANOS, () -> Sockets.close(dialed));
+        ChannelFutureListener onFailed = _ -> {
+            timeout.cancel();
+            delayDialing();
+        };
         dialed.pipeline().addLast(new PeerDialer(network, peerId, lane, () -> {
             timeout.cancel();
-            socket = new SocketWriter(dialed);
-            if (dialed.pipeline().get(SslHandler.class) != null) {
-                socket.markEncrypted();
+            dialed.closeFuture().removeListener(onFailed);
+            isDialing = false;
+            if (socket == null) {
+                useChannel(dialed, peerAddress);
+            } else {
+                Sockets.close(dialed);
             }
-            isConnecting = false;
-            flush();
         }));
         loop.io().register(dialed).addListener(_ -> {
-            dialed.closeFuture().addListener(_ -> {
-                timeout.cancel();
-                onDisconnected();
-            });
-            dialed.connect(address).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            dialed.closeFuture().addListener(onFailed);
+            dialed.connect(resolved).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         });
+    }
+
+    private static void configureChannel(Channel channel) {
+        channel.config().setWriteBufferWaterMark(CONGESTION_LIMITS).setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+        channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
+    }
+
+    private void useChannel(Channel channel, String peerAddress) {
+        SocketWriter writer = new SocketWriter(channel);
+        if (channel.pipeline().get(SslHandler.class) != null) {
+            writer.markEncrypted();
+        }
+        socket = writer;
+        connectedAddress = peerAddress;
+        channel.closeFuture().addListener(_ -> {
+            if (writer.equals(socket)) {
+                onDisconnected();
+            }
+        });
+        flush();
     }
 
     private void onDisconnected() {
         socket = null;
-        isConnecting = true;
-        clearPending();
-        backlog.clear();
+        dropUnsentMessages();
+        if (!isDialing) {
+            delayDialing();
+        }
+    }
+
+    private void delayDialing() {
+        isDialing = true;
+        if (socket == null) {
+            dropUnsentMessages();
+        }
         loop.schedule(RECONNECT_DELAY_NANOS, () -> {
-            isConnecting = false;
+            isDialing = false;
             flush();
         });
+    }
+
+    private void dropUnsentMessages() {
+        clearPending();
+        backlog.clear();
     }
 
     private void clearPending() {

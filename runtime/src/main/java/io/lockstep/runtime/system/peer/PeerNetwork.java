@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -115,12 +116,21 @@ public final class PeerNetwork extends AbstractNetwork {
         channel.pipeline().addFirst(handler);
     }
 
-    /** Blocks on name resolution. */
-    InetSocketAddress resolvePeer(int nodeId) throws UnknownHostException {
-        String address = peerAddresses.get(nodeId);
-        if (address == null) {
-            throw new UnknownHostException("node " + nodeId + " has no known address");
+    @Nullable
+    String findPeerAddress(int nodeId) {
+        return peerAddresses.get(nodeId);
+    }
+
+    /** Offers {@code accepted}, which has carried its first message, to the link for the replies to that message. */
+    void offerChannel(Channel accepted, String dialerAddress, Address sender, Address destination) {
+        if (loop(destination.lane()).isCurrentThread()) {
+            getLink(/* localAddress= */ destination, /* remoteAddress= */ sender)
+                    .offerChannel(accepted, dialerAddress);
         }
+    }
+
+    /** Blocks on name resolution. */
+    static InetSocketAddress resolveAddress(String address) throws UnknownHostException {
         HostAndPort parsed = HostAndPort.fromString(address);
         return new InetSocketAddress(InetAddress.getAllByName(parsed.getHost())[0], parsed.getPort());
     }
@@ -145,17 +155,21 @@ public final class PeerNetwork extends AbstractNetwork {
         Sockets.close(channel);
     }
 
-    /** Lanes that share a loop here share a link. A peer with another loop count hands messages over itself. */
     @Override
     protected void sendToPeer(Address sender, Address destination, Message message) {
-        int lane = destination.lane() % loops.size();
-        long key = (long) destination.nodeId() * loops.size() + lane;
-        Long2ObjectMap<PeerLink> ownLinks = links.get(sender.lane() % loops.size());
+        getLink(sender, destination).send(sender, destination, message);
+    }
+
+    /** Lanes that share a loop here share a link. A peer with another loop count hands messages over itself. */
+    private PeerLink getLink(Address localAddress, Address remoteAddress) {
+        int lane = remoteAddress.lane() % loops.size();
+        long key = (long) remoteAddress.nodeId() * loops.size() + lane;
+        Long2ObjectMap<PeerLink> ownLinks = links.get(localAddress.lane() % loops.size());
         PeerLink link = ownLinks.get(key);
         if (link == null) {
-            link = new PeerLink(this, loop(sender.lane()), destination.nodeId(), lane);
+            link = new PeerLink(this, loop(localAddress.lane()), remoteAddress.nodeId(), lane);
             ownLinks.put(key, link);
         }
-        link.send(sender, destination, message);
+        return link;
     }
 }

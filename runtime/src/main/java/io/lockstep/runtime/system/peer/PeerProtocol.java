@@ -17,7 +17,7 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 
 /**
- * The byte layout of a peer connection, which carries messages from the dialer to the acceptor.
+ * The byte layout of a peer connection. The acceptor sends no message before it has received one.
  *
  * <pre>
  * dialer:   magic (int), lowest and highest version (a byte each), lane (byte), TLS flag (byte)
@@ -25,7 +25,7 @@ import java.security.SecureRandom;
  * ... TLS starts here, if flagged. All later data is in frames: length (int), content.
  * dialer:   {@link Hello}
  * acceptor: its proof
- * dialer:   frames of (destination lane and endpoint, source lane and endpoint, message)*
+ * both:     frames of (destination lane and endpoint, source lane and endpoint, message)*
  * </pre>
  *
  * <p>The first two lines are the same in every version. The rest follows the highest version that both sides have.

@@ -17,6 +17,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,7 @@ final class PeerReceiver extends ByteToMessageDecoder {
     /** Those of the next frame. The last one lacks {@link #missingByteCount} bytes. */
     private final ArrayDeque<byte[]> attachments = new ArrayDeque<>();
 
+    private @Nullable BiConsumer<Address, Address> firstMessageListener;
     private int missingByteCount;
     private long attachmentReadCount;
     private boolean isDroppingMessage;
@@ -47,6 +49,11 @@ final class PeerReceiver extends ByteToMessageDecoder {
     PeerReceiver(PeerNetwork network, int peerId) {
         this.network = network;
         this.peerId = peerId;
+    }
+
+    /** {@code listener} gets the sender and the destination of the first message, before that is delivered. */
+    void setFirstMessageListener(BiConsumer<Address, Address> listener) {
+        firstMessageListener = listener;
     }
 
     @Override
@@ -121,6 +128,10 @@ final class PeerReceiver extends ByteToMessageDecoder {
         while (input.hasRemaining()) {
             Address destination = new Address(network.settings().nodeId(), input.readVarInt(), input.readVarLong());
             Address sender = new Address(peerId, input.readVarInt(), input.readVarLong());
+            if (firstMessageListener != null) {
+                firstMessageListener.accept(sender, destination);
+                firstMessageListener = null;
+            }
             Message message = readKnownMessage(input);
             if (message != null) {
                 network.deliver(sender, destination, message);
