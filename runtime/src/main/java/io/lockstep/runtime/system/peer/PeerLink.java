@@ -50,6 +50,7 @@ final class PeerLink {
     private @Nullable ByteWriter pending;
 
     private @Nullable SocketWriter socket;
+    private Runnable sendListener = () -> {};
     /** The advertised address of the process at the other end of {@link #socket}. */
     private @Nullable String connectedAddress;
 
@@ -131,6 +132,7 @@ final class PeerLink {
             startDialing();
             return;
         }
+        sendListener.run();
         if (pending != null && backlog.getSizeBytes() == 0) {
             countFrame(pending.size() - Integer.BYTES);
             pending.setInt(0, pending.size() - Integer.BYTES);
@@ -204,6 +206,7 @@ final class PeerLink {
             writer.markEncrypted();
         }
         socket = writer;
+        sendListener = channel.pipeline().get(PeerReceiver.class)::onFrameSent;
         connectedAddress = peerAddress;
         channel.closeFuture().addListener(_ -> {
             if (writer.equals(socket)) {

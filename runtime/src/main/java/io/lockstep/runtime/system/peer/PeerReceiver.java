@@ -14,6 +14,7 @@ import io.lockstep.runtime.system.transport.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -24,6 +25,12 @@ import org.slf4j.LoggerFactory;
 /** Decodes the frames and attachments of an authenticated peer and delivers their messages. */
 final class PeerReceiver extends ByteToMessageDecoder {
     private static final int MIN_DROPPED_BYTES = 2 << 20;
+
+    /**
+     * After it has sent data, Linux delays acknowledgements by up to 40 ms to combine them with more. A peer would stall
+     * once its small frames fill the congestion window, which BBR lets fall to this many packets.
+     */
+    private static final int MAX_UNACKNOWLEDGED_FRAMES = 4;
 
     // Acknowledgements alternate with batches. A buffer that shrank to the former would need several reads per batch.
     private static final int MIN_READ_BYTES = 16 << 10;
@@ -40,6 +47,7 @@ final class PeerReceiver extends ByteToMessageDecoder {
     private final ArrayDeque<byte[]> attachments = new ArrayDeque<>();
 
     private @Nullable BiConsumer<Address, Address> firstMessageListener;
+    private long frameCountSinceSend;
     private int missingByteCount;
     private long attachmentReadCount;
     private boolean isDroppingMessage;
@@ -54,6 +62,11 @@ final class PeerReceiver extends ByteToMessageDecoder {
     /** {@code listener} gets the sender and the destination of the first message, before that is delivered. */
     void setFirstMessageListener(BiConsumer<Address, Address> listener) {
         firstMessageListener = listener;
+    }
+
+    /** Signals that a frame in the other direction has carried TCP's acknowledgement. */
+    void onFrameSent() {
+        frameCountSinceSend = 0;
     }
 
     @Override
@@ -77,6 +90,9 @@ final class PeerReceiver extends ByteToMessageDecoder {
                 startAttachment(-length, input.skipBytes(Integer.BYTES).readBoolean());
                 scheduleStallCheck(context);
             } else if (length >= 0 && input.readableBytes() >= Integer.BYTES + length) {
+                if (++frameCountSinceSend % MAX_UNACKNOWLEDGED_FRAMES == 0) {
+                    context.channel().config().setOption(EpollChannelOption.TCP_QUICKACK, true);
+                }
                 ByteWriter frame = buffers.acquireBuffer();
                 input.skipBytes(Integer.BYTES).readBytes(frame.reserve(length), 0, length);
                 finishFrame(new ByteReader(frame.array(), 0, length));

@@ -64,7 +64,7 @@ class PeerVersionsTest {
 
         try (SystemRuntime receiver = startReceiver()) {
             EmbeddedChannel channel = new EmbeddedChannel(new PeerReceiver((PeerNetwork) receiver.network(), 0));
-            channel.writeInbound(PeerProtocol.createFrame(ByteBufAllocator.DEFAULT, frame.array(), frame.size()));
+            channel.writeInbound(PeerProtocol.createFrame(ByteBufAllocator.DEFAULT, frame.array(), 0, frame.size()));
 
             assertThat(channel.isOpen()).isTrue();
             assertThat(received.poll(60, SECONDS)).isEqualTo(new Probe());
