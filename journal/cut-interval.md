@@ -26,7 +26,8 @@ goal is throughput per core. The comparison was not repeated near saturation.
 
 1. **0.5 ms for each entry in the previous cut.** One connection that writes in a loop has one entry per cut and waits
    almost nothing. Above 2,000 independent writes/s, a longer interval collects more entries, so it rises to its maximum.
-   The rule needs no timer or state, so shard leaders compute it too and report three times per interval.
+   The rule needs no timer or state, so shard leaders compute it too and report three times per interval,
+   or in every round while the interval is at most 3 ms.
 2. **The maximum is 0.25 ms per node, between 5 and 25 ms**, because projector partitions exchange frames all-to-all.
 3. **While all views lag, the interval is an eighth of the lag, up to 100 ms.** On 323 two-core machines at 150,000
    writes/s the projectors were overloaded. With 25 ms, the median token read took 22 s between seconds 35 and 55 of the

@@ -53,7 +53,7 @@ of loops now share one connection, and plaintext frames skip Netty's buffers. Tw
 | Acknowledgements sent while reading, those to clients included | 4.8; 4.4; 4.0 | 2.5; 2.3 |
 | Sending frames | 9.9; 9.1; 7.9 | 7.4; 7.3 |
 | Views | 118; 112; 107 | 120; 115 |
-| Write p99 in ms at 60% of that run's saturation | 17; 20; 17 | 22; 26, and 17 in three later runs |
+| Write p99 in ms at 60% of that run's saturation | 17; 20; 17 | 22; 26, then 17; 17; 15 without alternation |
 
 Nine in ten packets now carry data. Delayed acknowledgements could stall a sender of small frames, so the receiver requests one after four unanswered frames,
 which gives back about 0.5 us. That is a precaution: neither 20,000 samples of the sockets nor a test program showed such a stall. We measured only on loopback.
@@ -88,3 +88,6 @@ Means in ms from `lockstep_write_stage_seconds`, with rounds of 3 ms:
 
 Pacing (`PacingPolicy`) is a quarter to two fifths of the sum, and an fsync takes 0.6 ms; most of the rest is waiting for busy event loops. The tail is preemption. In one minute a
 probe found 1,300 tasks of over 2.5 ms on the six loops. They averaged 3.8 ms, one tick of the kernel, and were on the CPU for a fifth of that.
+
+**The limits do not hold at 85% of saturation in every run.** Three runs of 15 s gave write and token read p99s of 24.7 and 24.7, 31.1 and 31.4, and 19.2 and 16.9 ms.
+Page p99 was 0.8 to 2.3 s in them. The client had only two cores, and we did not find out on which side those reads queued.
