@@ -24,7 +24,7 @@ this change.
 
 `Codec` derives the format from the record types instead. None of the alternatives was measured. Bulk rows travel as
 packed byte arrays, and `RecordFormat` took 1.0 to 1.1% of the CPU in three profiles at saturation, so generating code
-for it was not worth trying.
+for it was not worth trying. [Formats](formats.md) replaced this codec, and has the measurements.
 
 ## Peer authentication
 

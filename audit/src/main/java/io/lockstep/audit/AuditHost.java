@@ -16,7 +16,7 @@ import java.util.List;
 
 /** The audit of one node: its workers, and the scheduler of the continuous audit. */
 public final class AuditHost {
-    private static final double BACKGROUND_CPU_SHARE = 0.02;
+    private static final double BACKGROUND_CPU_SHARE = 0.015;
 
     private AuditHost() {}
 
