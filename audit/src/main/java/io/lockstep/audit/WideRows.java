@@ -24,15 +24,19 @@ final class WideRows {
     static void consumePage(
             EventLoop loop, RowPage page, Consumer<Object[]> consumer, Runnable onDone, Consumer<SqlError> onError) {
         Runnable consumeRows = () -> page.rows().forEach(consumer);
+        Consumer<Throwable> onFailure =
+                cause -> onError.accept(SqlException.convertFailure(cause, "cannot convert a row"));
         if (hasWideRow(page)) {
-            loop.runBlocking(
-                    Executors.callable(consumeRows, true),
-                    _ -> onDone.run(),
-                    failure -> onError.accept(SqlException.convertFailure(failure, "cannot convert a row")));
-        } else {
-            consumeRows.run();
-            onDone.run();
+            loop.runBlocking(Executors.callable(consumeRows, true), _ -> onDone.run(), onFailure::accept);
+            return;
         }
+        try {
+            consumeRows.run();
+        } catch (RuntimeException e) {
+            onFailure.accept(e);
+            return;
+        }
+        onDone.run();
     }
 
     /** Returns a source that fails with 53200 at the first wide row of {@code input}. */

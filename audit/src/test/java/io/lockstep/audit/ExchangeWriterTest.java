@@ -3,11 +3,13 @@ package io.lockstep.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.audit.AuditMessage;
+import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.storage.PackedRows;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +33,17 @@ class ExchangeWriterTest {
 
         assertThat(partitionedRowCount).isEqualTo(2);
         assertThat(PackedRows.decode(received.toByteArray())).containsExactlyElementsOf(rows);
+    }
+
+    @Test
+    void reportsARowThatCannotBeEncoded() {
+        RowSource rows = RowSource.of(List.<Object[]>of(new Object[] {new Object()}));
+        List<Message> responses = new ArrayList<>();
+
+        new ExchangeWriter(simulation.node(0).start().loop(0), rows, 1, 1, _ -> 0)
+                .fetchRows(new AuditMessage.FetchRows(1, 0, 0, 0), responses::add);
+
+        assertThat(responses).singleElement().isInstanceOf(AuditMessage.Failed.class);
     }
 
     private void fetchPages(ExchangeWriter writer, long pageIndex) {
