@@ -25,9 +25,15 @@ Three nodes of 1g on eight cores, 60 s of load per run. The projector was rewrit
 | A soft limit of 1.5 reserves, and a limit on what sessions hold | 0 of 2 | 426, 404 |
 | The same, with sessions held to half the reserve under pressure | 2 of 2, one with 4 MiB regions | 444, 460 |
 | Also a limit of 2.25 reserves that includes the wide rows of projectors, views and audits | 0 of 3 | 420, 400, 415 |
+| The same with two thirds, because half refused two sessions that read the widest rows. So did this | 0 of 3 | 438, 425, 424 |
+| **Half, or a quarter beyond the largest other pool of sessions.** This run was on a shared machine of 32 cores | 1 of 1 | Not measured |
 
 In the heap dump of the third row, about 205 MiB were counted. A projector held 130 MiB more for one row, and a view read and an audit 30 each.
-Under this load most large statements are refused, the nodes run about 450 full collections, and an unrelated page has a p99 of about 650 ms.
+Under this load most large statements are refused, the nodes run about 450 full collections, and an unrelated page has a p99 of 380 to 680 ms.
+
+The margin is thus only 30 to 60 MiB, and the problem is not solved. With the heap cut to 420 MiB, a dump showed 60 MiB of frames that two stages had not yet written,
+30 MiB of operator state and 45 MiB of changes and store batches. A projector counts against the reserve only while it holds its input, and these outlive that. `large_arrays` and `write_sets`
+also reached 156 and 158 MiB, because a peer's message and a finished write set are counted without asking.
 
 ## The collector
 
