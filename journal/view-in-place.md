@@ -21,6 +21,9 @@ ran as separate processes that took turns, one iteration each. Only the figures 
 | Also one edit per update, one loop for all prefetches, and encoded heads without memory for those of histories | 7.0 | 4.6 | 1.6 | 8.1 | 1.9 |
 | The same with that memory | 4.0 | 4.4 | 1.5 | 8.0 | 1.7 |
 
+Two runs of the final code against the first row, on two machines, gave 10.3 and 4.3 us, and 10.2 and 4.1 us, for a history; and 14.2 and 7.9 us, and
+13.6 and 7.3 us, for a write.
+
 The parts of the second row were not built separately. A later step, which skips the search for the second half of an update and fetches
 fewer lines, changed nothing: 6.88 against 6.92 us per write at 20,000 customers.
 
@@ -55,7 +58,7 @@ before the first row therefore only marks the head, and the reader encodes just 
 
 **Hints that check themselves.** A chunk carries its bounds, so the hash from a key to its chunk needs no deletion, no lock and no checkpoint.
 
-**No sorting.** Changes apply in arrival order, which keeps the undo records in cut order and the queue without objects. A random load became 1.4 times
+**No sorting.** Changes apply in arrival order, which keeps the undo records in cut order and the queue without objects. A random load became 1.2 to 1.4 times
 cheaper, but a sorted run costs 0.29 us per row instead of 0.21, because each chunk is filled and then rewritten by its split.
 
 ## Wrong guesses and failures
