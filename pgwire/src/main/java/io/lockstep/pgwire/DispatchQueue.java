@@ -13,8 +13,6 @@ import java.util.Queue;
  * maintenance. The wait for a turn also measures overload. journal/overload.md has the measurements.
  *
  * <p>Connections with a request or two have a queue and a slice of their own, so they do not wait behind pipelines.
- *
- * <p>The responses of a slice are sent back to back, so a client thread with several connections is woken once instead of for each.
  */
 public final class DispatchQueue {
     static final int MAX_MESSAGES_PER_TURN = 256;
@@ -26,7 +24,6 @@ public final class DispatchQueue {
 
     private static final long MIN_SLICE_NANOS = MICROSECONDS.toNanos(150);
     private static final long MAX_SLICE_NANOS = MILLISECONDS.toNanos(1);
-    private static final int FLUSH_TIME_SMOOTHING = 16;
 
     /** A connection with input. */
     interface Source {
@@ -37,25 +34,20 @@ public final class DispatchQueue {
     /** The reusable queue element of one source. */
     static final class Entry {
         private final Source source;
-        private final Runnable flush;
         private long enqueuedNanos;
         private long earlierMessageCount;
 
-        /** {@code flush} sends the output of a turn. */
-        Entry(Source source, Runnable flush) {
+        Entry(Source source) {
             this.source = source;
-            this.flush = flush;
         }
     }
 
     private final EventLoop loop;
     private final Queue<Entry> shortTurns = new ArrayDeque<>();
     private final Queue<Entry> longTurns = new ArrayDeque<>();
-    private final Queue<Entry> unflushedTurns = new ArrayDeque<>();
     private final Runnable sliceTask = this::runSlice;
     private long messageCount;
     private long scheduledNanos;
-    private long averageFlushNanos;
     private boolean isScheduled;
 
     public DispatchQueue(EventLoop loop) {
@@ -88,30 +80,15 @@ public final class DispatchQueue {
         scheduleSlice(nowNanos);
     }
 
-    /** Returns the time at which the output of the last turn was sent. */
+    /** Returns the time at which the last turn ended. */
     private long runTurns(Queue<Entry> entries, long startNanos, long sliceNanos) {
         long now = startNanos;
-        for (int remaining = entries.size();
-                remaining > 0 && now - startNanos + unflushedTurns.size() * averageFlushNanos < sliceNanos;
-                remaining--) {
+        for (int remaining = entries.size(); remaining > 0 && now - startNanos < sliceNanos; remaining--) {
             Entry entry = entries.remove();
             messageCount += entry.source.dispatchTurn(now - entry.enqueuedNanos > OVERLOAD_DELAY_NANOS
                     && messageCount - entry.earlierMessageCount > OVERLOAD_MESSAGE_COUNT);
-            unflushedTurns.add(entry);
             now = loop.nowNanos();
         }
-        return unflushedTurns.isEmpty() ? now : flushTurns(now);
-    }
-
-    private long flushTurns(long startNanos) {
-        int turnCount = unflushedTurns.size();
-        while (!unflushedTurns.isEmpty()) {
-            unflushedTurns.remove().flush.run();
-        }
-        long endNanos = loop.nowNanos();
-        // The limit keeps one pause from shortening many slices.
-        long flushNanos = Math.min((endNanos - startNanos) / turnCount, MIN_SLICE_NANOS);
-        averageFlushNanos += (flushNanos - averageFlushNanos) / FLUSH_TIME_SMOOTHING;
-        return endNanos;
+        return now;
     }
 }

@@ -46,7 +46,7 @@ public final class PgConnection implements ConnectionHandler {
     private final FrontendDecoder decoder;
     private final EventLoop loop;
     private final DispatchQueue queue;
-    private final DispatchQueue.Entry queueEntry = new DispatchQueue.Entry(this::dispatchTurn, this::flushTurn);
+    private final DispatchQueue.Entry queueEntry = new DispatchQueue.Entry(this::dispatchTurn);
     private final Runnable dispatchTask = this::dispatchAndFlush;
     private final WorkMeter meter = WorkMeter.getCurrent();
     private @Nullable Cancellable timeout;
@@ -239,7 +239,6 @@ public final class PgConnection implements ConnectionHandler {
         if (isQueued) {
             // A client may close its socket right after its last statement.
             dispatchTurn(false);
-            flushTurn();
         }
         release();
     }
@@ -277,26 +276,16 @@ public final class PgConnection implements ConnectionHandler {
         isOverloaded = isLate;
         remainingTurnMessages = DispatchQueue.MAX_MESSAGES_PER_TURN;
         try {
-            return dispatchMessages();
+            int messageCount = dispatchMessages();
+            onReadComplete();
+            return messageCount;
         } catch (RuntimeException e) {
-            closeAfterFailure(e);
+            LOG.error("Closing a client connection", e);
+            close();
             return 0;
         } finally {
             isOverloaded = false;
         }
-    }
-
-    private void flushTurn() {
-        try {
-            onReadComplete();
-        } catch (RuntimeException e) {
-            closeAfterFailure(e);
-        }
-    }
-
-    private void closeAfterFailure(RuntimeException failure) {
-        LOG.error("Closing a client connection", failure);
-        close();
     }
 
     /** Ends the turn unless the handler is suspended in it, and asks for the next if a message is waiting. */

@@ -27,28 +27,13 @@ class DispatchQueueTest {
         assertThat(turns).startsWith("SLSLSL");
     }
 
-    @Test
-    void outputOfASliceIsSentAfterAllItsTurns() {
-        List<String> events = new ArrayList<>();
-        for (String name : List.of("a", "b")) {
-            queue.add(
-                    new DispatchQueue.Entry(_ -> events.add("turn " + name) ? 1 : 0, () -> events.add("flush " + name)),
-                    true);
-        }
-        simulation.runFor(Duration.ofSeconds(1));
-
-        assertThat(events).containsExactly("turn a", "turn b", "flush a", "flush b");
-    }
-
     private void addRepeatingSource(StringBuilder turns, boolean isShort) {
         queue.add(
-                new DispatchQueue.Entry(
-                        _ -> {
-                            turns.append(isShort ? 'S' : 'L');
-                            addRepeatingSource(turns, isShort);
-                            return 1;
-                        },
-                        () -> {}),
+                new DispatchQueue.Entry(_ -> {
+                    turns.append(isShort ? 'S' : 'L');
+                    addRepeatingSource(turns, isShort);
+                    return 1;
+                }),
                 isShort);
     }
 
@@ -59,12 +44,10 @@ class DispatchQueueTest {
         loop.pause();
         for (int i = 0; i < connectionCount; i++) {
             queue.add(
-                    new DispatchQueue.Entry(
-                            isOverloaded -> {
-                                turns.add(isOverloaded);
-                                return DispatchQueue.MAX_MESSAGES_PER_TURN;
-                            },
-                            () -> {}),
+                    new DispatchQueue.Entry(isOverloaded -> {
+                        turns.add(isOverloaded);
+                        return DispatchQueue.MAX_MESSAGES_PER_TURN;
+                    }),
                     false);
         }
         simulation.runFor(Duration.ofMillis(delayMillis));
