@@ -19,3 +19,13 @@ published capacity is measured, a node without a certificate declines TLS and th
 
 **The commands use an allow list.** Each libpq keyword is enforced, harmless or refused. Translating only the known ones would have
 repeated the fault for the next security option that libpq gains.
+
+**SQL sessions use BoringSSL**, through Netty's `tcnative`. Two runs of `pgbench` on one core of a busy machine gave these user CPU times.
+The JDK's process had less warm-up, so its figures are upper bounds, but 0.3.0 had also needed 13 to 14 ms per connection.
+
+| | JDK | BoringSSL |
+| --- | --- | --- |
+| Added to a 20-row page, us | 35, 27 | 9, 7 |
+| Connecting with TLS and SCRAM, ms | 20, 14 | 5.0, 2.9 |
+
+The libraries add 8 MB. The JDK still serves other platforms, the console, and Ed25519 keys, including those of the peer connections.
