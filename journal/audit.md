@@ -92,3 +92,41 @@ each of the first two. Which one occurred on the servers is unknown.
 
 Workers therefore no longer wait for their exchanges to drain before they report. The cost is that the workers of a crashed
 coordinator keep their memory for 70 s instead of 15.
+
+## Hashing before the joins
+
+The executor took over half of the CPU of `lockstep verify`. It decoded every value, copied it through each join and exchange, and
+encoded it again, only to hash it.
+
+| Option | Verdict |
+| --- | --- |
+| Joins over packed rows | Not built. Each join of a chain would hold its own copy of a wide row. |
+| **Make a row's hash a function of the sum of its fields' hashes** | Built (`HashPushdown`). Shards hash their stored bytes, a product is hashed once, and joins carry keys and one number per input. A null hashes to 0, so outer joins need no special case. |
+| One job for all views, with shared scans | Not built. By the profile it would save another quarter, but it ties the views to one cut and one pace. |
+
+3.9 million orders on three one-core nodes, alternating, each right after a restart. The change includes a join table with open addressing
+and unboxed group keys. On a noisy machine the hashing alone took the executor from 36 to 18 s, and those two to 16 s.
+
+| `lockstep verify` | Before | After |
+| --- | --- | --- |
+| Elapsed, s | 69; 73; 58 | 51; 52; 48 |
+| CPU, s | 165; 189; 161 | 126; 121; 119 |
+| Of that, the executor | 71; 73; 66 | 33; 30; 34 |
+| Table scans | 34; 38; 28 | 35; 33; 27 |
+| Replica reads | 17; 21; 18 | 16; 18; 16 |
+
+What remains in the executor is mostly cache misses in hash tables. Over half of a scan is RocksDB's iterator.
+
+**We expected the same gain in the continuous audit, and halved its share. That was wrong.** It works for 100 µs at a time with cold caches, and
+gained much less. A profile then showed that its table scans, which the share did not cover, took twice the CPU of the executor during an
+aggregate. They are now charged at 1 µs per row. One pass over 200,000 orders at 20,000 operations/s, one run each:
+
+| Version | JIT | Pass, s | CPU of the pass, s |
+| --- | --- | --- | --- |
+| Before: 2% without scans | Cold | 87 | 7.3 |
+| 1% without scans | Cold | 166 | 8.2 |
+| Before | Warm | 114 | 9.1 |
+| 2% with scans | Warm | 63 | 5.8 |
+| **1.5% with scans** | Warm | 110 | 7.1 |
+
+The last two builds also had later changes of other roles. A smaller share would only find a wrong row later.
