@@ -23,11 +23,7 @@ final class SchemaFiles {
     static Schema extendSchema(Schema schema, List<Class<?>> types) {
         Schema extended = schema;
         for (Class<?> type : types) {
-            TypeSchema listed = extended.findType(type.getName());
-            TypeSchema complete = extended.describeType(type);
-            boolean isPinned = listed != null && !listed.members().isEmpty();
-            extended =
-                    extended.withType(isPinned ? complete : new TypeSchema(complete.id(), type.getName(), List.of()));
+            extended = extended.withType(extended.describeType(type));
         }
         return extended;
     }
