@@ -34,7 +34,8 @@ public interface ReplicationHost {
 
     /**
      * Stops a replica, if it was added, and deletes its log. Call it only after a committed, {@linkplain
-     * Membership#isStable stable} membership excludes this node.
+     * Membership#isStable stable} membership excludes this node. The caller deletes the state, including the chunks of
+     * an unfinished snapshot, which is not {@linkplain SnapshotWriter#abort aborted}.
      */
     void removeGroup(int groupId);
 

@@ -104,6 +104,7 @@ public final class DigestStateMachine implements StateMachine {
             @Override
             public void writeChunk(byte[] chunk, Runnable onWritten) {
                 bytes.put(chunk);
+                history.snapshotChunkCount++;
                 loop.schedule(loop.random().nextLong(MILLISECONDS.toNanos(30)), onWritten);
             }
 
@@ -116,7 +117,9 @@ public final class DigestStateMachine implements StateMachine {
             }
 
             @Override
-            public void abort() {}
+            public void abort() {
+                history.snapshotAbortCount++;
+            }
         };
     }
 

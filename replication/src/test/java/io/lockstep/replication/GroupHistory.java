@@ -15,6 +15,8 @@ final class GroupHistory {
     private final Map<Long, Object> leadersByTerm = new HashMap<>();
     Membership committedMembership;
     int snapshotInstallCount;
+    int snapshotChunkCount;
+    int snapshotAbortCount;
     int confirmedReadCount;
 
     static long extendDigest(long digest, LogEntry entry) {

@@ -148,6 +148,24 @@ class RaftHostTest {
         assertThat(cluster.histories.getFirst().snapshotInstallCount).isEqualTo(3);
     }
 
+    /** A late abort would delete the state of the next replica of that group on the node. */
+    @Test
+    void removedReplicaDoesNotAbortItsSnapshotLater() {
+        RaftCluster cluster = RaftCluster.startCluster(3, 1);
+        GroupHistory history = cluster.histories.getFirst();
+        cluster.commitEntries(0, 1000);
+        cluster.startNode(3);
+        cluster.waitForLeader(0).setTargetVoters(List.of(0, 1, 2, 3));
+        cluster.simulation.runUntil(() -> history.snapshotChunkCount > 0, RaftCluster.TIMEOUT);
+
+        cluster.removeReplica(3, 0);
+        int abortCountAtRemoval = history.snapshotAbortCount;
+        cluster.addReplica(3, 0);
+        cluster.simulation.runUntil(() -> history.snapshotInstallCount > 0, RaftCluster.TIMEOUT);
+
+        assertThat(history.snapshotAbortCount).isEqualTo(abortCountAtRemoval);
+    }
+
     @Test
     void rejoiningNodesDoNotConfirmTheObsoleteMembershipOfAnOldDisk() {
         RaftCluster cluster = RaftCluster.startCluster(3, 1);

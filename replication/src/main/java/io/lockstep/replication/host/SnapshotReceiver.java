@@ -135,11 +135,10 @@ final class SnapshotReceiver {
     }
 
     private void abortTransfer() {
-        if (writer != null) {
+        // The state of a removed replica is already deleted, and a new replica of the group may have replaced it.
+        if (writer != null && !closed) {
             writer.abort();
-            if (!closed) {
-                applier.resumeAt(LogPosition.ZERO);
-            }
+            applier.resumeAt(LogPosition.ZERO);
         }
         endTransfer();
     }
