@@ -71,7 +71,7 @@ public final class ScanService {
         Consumer<Message> onRecentPage = page -> {
             if (!page.equals(PageReader.STARTS_WITH_WIDE_ROW) && !page.equals(PageReader.EXCEEDS_WORK_BUDGET)) {
                 responder.accept(page);
-            } else if (closed || state.get().appliedPosition().index() < request.index()) {
+            } else if (closed || !isReadableAt(request.index())) {
                 responder.accept(new ScanRefusal(false));
             } else {
                 getOrLoadPin(request.index()).scan(request, responder);
@@ -105,11 +105,17 @@ public final class ScanService {
         if (position.index() > group.commitIndex()) {
             group.markCommitted(position);
         }
-        if (state.get().appliedPosition().index() >= position.index()) {
+        if (isReadableAt(position.index())) {
             onApplied.run();
         } else {
             loop.schedule(APPLY_POLL_NANOS, () -> awaitApplied(position, remainingPollCount - 1, onApplied, onTimeout));
         }
+    }
+
+    /** Rows that await their deletion may belong to an index after {@code index}. */
+    private boolean isReadableAt(long index) {
+        return state.get().appliedIndex() >= index
+                && !writer.isDeletingShard(state.get().shardId());
     }
 
     private PinnedState getOrLoadPin(long index) {

@@ -11,6 +11,8 @@ import io.lockstep.storage.StateSnapshot;
 import io.lockstep.storage.StateStore;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,6 +49,7 @@ public final class StateWriter {
     private final Consumer<AppliedState> onWritten;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final Int2ObjectMap<DirtyShard> dirtyShards = new Int2ObjectOpenHashMap<>();
+    private final IntList deletingShardIds = new IntArrayList();
     private long dirtyBytes;
     private long writingBytes;
     private @Nullable Cancellable writeTimer;
@@ -115,7 +118,13 @@ public final class StateWriter {
             shard.retainedPayloads.forEach(largeArrays::release);
             dirtyBytes -= shard.byteCount;
         }
-        submitBatch(batch -> store.addShardDeletion(batch, shardId), () -> {});
+        deletingShardIds.add(shardId);
+        submitBatch(batch -> store.addShardDeletion(batch, shardId), () -> deletingShardIds.rem(shardId));
+    }
+
+    /** Returns whether the store may still have rows of {@code shardId} from before a {@link #deleteShard}. */
+    public boolean isDeletingShard(int shardId) {
+        return deletingShardIds.contains(shardId);
     }
 
     /** Runs {@code filler} off the loop after all earlier modifications, and writes its batch. */
