@@ -26,7 +26,7 @@ Three nodes of 1g on eight cores, 60 s of load per run. The projector was rewrit
 | The same, with sessions held to half the reserve under pressure | 2 of 2, one with 4 MiB regions | 444, 460 |
 | Also a limit of 2.25 reserves that includes the wide rows of projectors, views and audits | 0 of 3 | 420, 400, 415 |
 | The same with two thirds, because half refused two sessions that read the widest rows. So did this | 0 of 3 | 438, 425, 424 |
-| **Half, or a quarter beyond the largest other pool of sessions.** This run was on a shared machine of 32 cores | 1 of 1 | Not measured |
+| **Half, or a quarter beyond the largest other pool of sessions.** These runs were on a shared machine of 32 cores | 3 of 4 | 442 in one |
 
 In the heap dump of the third row, about 205 MiB were counted. A projector held 130 MiB more for one row, and a view read and an audit 30 each.
 Under this load most large statements are refused, the nodes run about 450 full collections, and an unrelated page has a p99 of 380 to 680 ms.

@@ -24,7 +24,7 @@ final class ResultCursor {
     private static final RowPage NO_ROWS = new RowPage(List.of(), false);
     private static final int MAX_OFF_LOOP_BYTES = 256 << 10;
 
-    private final RowSource source;
+    private RowSource source;
     private final String command;
     private RowPage page = NO_ROWS;
     private int rowIndex;
@@ -80,7 +80,13 @@ final class ResultCursor {
 
     void close() {
         releasePage();
+        closeSource();
+    }
+
+    /** A portal outlives its result, and a closed source may still refer to rows that no pool counts. */
+    private void closeSource() {
         source.close();
+        source = RowSource.of(List.of());
     }
 
     /** Sends at least one row of the page, and stops when the output is full or the work budget is used up. */
@@ -160,7 +166,7 @@ final class ResultCursor {
     private void setPage(SessionMemory memory, RowPage next) {
         isLastPage = next.isLast();
         if (isLastPage) {
-            source.close();
+            closeSource();
         }
         long pageBytes = next.estimateBytes();
         memory.reserve(pageBytes, "a page of the result");

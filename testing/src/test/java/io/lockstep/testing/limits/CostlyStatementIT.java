@@ -266,6 +266,25 @@ class CostlyStatementIT {
     }
 
     @Test
+    void idleSessionsKeepNoSentResult() throws Exception {
+        List<Connection> connections = new ArrayList<>();
+        try {
+            for (int index = 0; index < 30; index++) {
+                connections.add(cluster.nodes().connect(0));
+                connections.getLast().setAutoCommit(false);
+                try (Statement statement = connections.getLast().createStatement()) {
+                    assertThat(getSqlState(statement, "SELECT repeat('x', 16000000)"))
+                            .isEqualTo("00000");
+                }
+            }
+        } finally {
+            for (Connection connection : connections) {
+                connection.close();
+            }
+        }
+    }
+
+    @Test
     void heldResultsOfAllSessionsShareOnePool() throws Exception {
         String declaration =
                 "DECLARE held CURSOR WITH HOLD FOR SELECT repeat('a', 30000) FROM generate_series(1, 1000)";
