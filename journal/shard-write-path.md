@@ -1,5 +1,7 @@
 # The shard's write path
 
+[packed-shard.md](packed-shard.md) has the later redesign.
+
 ## Problem
 
 The cluster can spend about 100 us of CPU per write. Our goal for the shard role, without consensus and sockets, was

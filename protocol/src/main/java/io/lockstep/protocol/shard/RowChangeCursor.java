@@ -171,10 +171,6 @@ public final class RowChangeCursor {
         return position;
     }
 
-    public byte @Nullable [] copyBefore() {
-        return hasBefore() ? Arrays.copyOfRange(bytes(), beforeOffset, beforeOffset + beforeLength) : null;
-    }
-
     public byte @Nullable [] copyAfter() {
         return hasAfter() ? Arrays.copyOfRange(bytes(), afterOffset, afterOffset + afterLength) : null;
     }
