@@ -76,7 +76,10 @@ Six cores, 1.95 million orders, alternating; the build before 2350907f against 9
 | Filtered count, million rows/s | 3.1; 2.5 | 1.5; 2.1 |
 | `GROUP BY`, million rows/s | 1.5; 1.7 | 1.0; 0.9 |
 
-SCANS
+**Scans became slower**, mainly because they now run in the background scheduler's slices, and many threads that alternate every 250 us evict
+each other's data. Slices now last 5 ms while the loops are almost idle. In one profile each of the same queries, the shards' scans took 25 CPU
+seconds before the redesign, 39 with short slices and 31 with long ones; the queries took 27, 39 and 28 s. The rest of the difference is
+mostly in RocksDB's iterator, probably because it merges more sorted runs.
 
 The shards' scans are a fifth of `verify`, and most of that is RocksDB's iterator. Bulk load was not measured on 24 cores.
 

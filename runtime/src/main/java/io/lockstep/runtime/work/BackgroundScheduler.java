@@ -17,6 +17,10 @@ import java.util.function.LongSupplier;
 public final class BackgroundScheduler implements ThreadFactory {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long SLICE_NANOS = MICROSECONDS.toNanos(250);
+    /** Beside almost idle loops, short slices only make the threads evict each other's data from the CPU caches. */
+    private static final long IDLE_SLICE_NANOS = MILLISECONDS.toNanos(5);
+
+    private static final double MIN_IDLE_SPARE_SHARE = 0.8;
     private static final int ITERATIONS_PER_CHECK = 128;
     private static final long USAGE_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
     /** Bounds the delay after a long native call, whose harm is already done. */
@@ -28,6 +32,7 @@ public final class BackgroundScheduler implements ThreadFactory {
 
     private final int loopCount;
     private final LongSupplier loopCpuClock;
+    private volatile long sliceNanos = SLICE_NANOS;
     private double allowedCores;
     private long sampleNanos;
     private long sampledLoopCpuNanos;
@@ -79,6 +84,10 @@ public final class BackgroundScheduler implements ThreadFactory {
         return new BackgroundThread(task, "background-" + threadCount++);
     }
 
+    long getSliceNanos() {
+        return sliceNanos;
+    }
+
     /** Accounts for a slice that has just ended, and returns the delay before the thread's next one. */
     synchronized long chargeSlice(long cpuNanos, long nowNanos) {
         if (nowNanos - sampleNanos >= USAGE_INTERVAL_NANOS) {
@@ -87,6 +96,7 @@ public final class BackgroundScheduler implements ThreadFactory {
             double spareShare = 1 - usedCores / loopCount;
             // Squared, so that the share shrinks when background work is all that keeps the loops from running.
             allowedCores = loopCount * Math.clamp(spareShare * spareShare, MIN_SHARE, MAX_SHARE);
+            sliceNanos = spareShare >= MIN_IDLE_SPARE_SHARE ? IDLE_SLICE_NANOS : SLICE_NANOS;
             sampleNanos = nowNanos;
             sampledLoopCpuNanos = loopCpuNanos;
         }
@@ -109,7 +119,7 @@ public final class BackgroundScheduler implements ThreadFactory {
         @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
         void yieldIfDue() {
             long nowNanos = System.nanoTime();
-            if (nowNanos - sliceStartNanos < SLICE_NANOS) {
+            if (nowNanos - sliceStartNanos < getSliceNanos()) {
                 return;
             }
             long cpuNanos = THREADS.getCurrentThreadCpuTime();

@@ -19,6 +19,14 @@ class BackgroundSchedulerTest {
         assertThat(measureShare(false)).isCloseTo(0.95, within(0.01));
     }
 
+    @Test
+    void slicesAreLongOnlyWhileLoopIsIdle() {
+        measureShare(false);
+        assertThat(scheduler.getSliceNanos()).isGreaterThan(SLICE_NANOS);
+        measureShare(true);
+        assertThat(scheduler.getSliceNanos()).isEqualTo(SLICE_NANOS);
+    }
+
     /** Runs one background thread on the core of one loop, in virtual time. */
     private double measureShare(boolean isLoopBusy) {
         long startNanos = nowNanos;
