@@ -56,6 +56,11 @@ and memory goes only to what is read.
 By the benchmark's rates, about a third of the history reads find a change, so discarding the head each time would lose much of the gain. A change
 before the first row therefore only marks the head, and the reader encodes just the new rows.
 
+**The audit discards the caches, and readers sample them.** At first nothing compared a slot with its block, so a wrong value would have been served until
+its key changed, while the audit reported no difference. The writer cannot encode a slot again, because only readers have the programs. So each pass
+increments a generation number that every slot must match, and readers repeat one page in 1,021 without cached values. A wrong value that is rarely read
+is therefore repaired by the next pass, but possibly not reported.
+
 **Hints that check themselves.** A chunk carries its bounds, so the hash from a key to its chunk needs no deletion, no lock and no checkpoint.
 
 **No sorting.** Changes apply in arrival order, which keeps the undo records in cut order and the queue without objects. A random load became 1.2 to 1.4 times

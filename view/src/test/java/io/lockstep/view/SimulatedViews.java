@@ -24,6 +24,7 @@ import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.ViewClient;
 import io.lockstep.protocol.view.client.RoutingViewClient;
 import io.lockstep.runtime.NodeRuntime;
@@ -109,6 +110,10 @@ public final class SimulatedViews {
     void appendCut(List<Frame> frames) {
         projector.append(frames);
         cluster.publishCut(createCut(frames.getLast().cut()));
+    }
+
+    LocalViews.LocalRead prepareLocalRead(int nodeId, ReadShape shape) {
+        return requireNonNull(hosts.get(nodeId)).prepare(0, shape);
     }
 
     boolean isCaughtUp(int nodeId) {

@@ -57,14 +57,19 @@ final class LookupJoiner {
      * Waits for memory one to three times per stage, whatever the number of rows and tables.
      * Returns false if the read has missed, or the rows are too large to hold together or exceed the memory limit.
      */
-    boolean tryJoinLookups(ReadProgram program, IndexTables tables, long cut) {
+    boolean tryJoinLookups(ReadProgram program, IndexTables tables, long cut, boolean usesCachedValues) {
         int nullRowOffset = access.appendBytes(program.nullRow);
         boolean mayOverflow = tables.getOverflow().mayHaveRows();
         if (mayOverflow && !tryLoadOverflowRows(program, tables, 0)) {
             return false;
         }
-        boolean isJoined =
-                tryRunProbes(program, program.stages, tables, cut, nullRowOffset, batch.size() >= MIN_ENCODED_ROWS);
+        boolean isJoined = tryRunProbes(
+                program,
+                program.stages,
+                tables,
+                cut,
+                nullRowOffset,
+                usesCachedValues && batch.size() >= MIN_ENCODED_ROWS);
         joinedBytes = access.getSize();
         return isJoined && access.fitsMemoryLimit(0);
     }

@@ -1,5 +1,7 @@
 package io.lockstep.view.read;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.math.LongMath;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.view.Page;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Produces one bounded page of a read. It owns the buffers of one reader, and runs inside that reader's epoch guard. */
 final class PageScanner {
+    /** One in this many pages is read again without cached values. It is prime, so that a periodic workload has all its queries sampled. */
+    private static final int CACHE_CHECK_INTERVAL = 1021;
+
     private static final int MAX_PAGE_BYTES = 256 << 10;
 
     /** The audit reads all the time, so its pages must be too short to show in the latency of other reads. */
@@ -29,6 +34,9 @@ final class PageScanner {
 
     /** Bounds that time if the rows are wide, also when they are filtered out or only hashed. */
     private static final int MAX_PAGE_WORK_BYTES = 2 << 20;
+
+    /** A check doubles the output, for which a read has reserved no memory. */
+    private static final int MAX_CHECKED_PAGE_BYTES = 64 << 10;
 
     private static final byte[] EMPTY = {};
 
@@ -40,6 +48,8 @@ final class PageScanner {
     private final RowEncoder rowEncoder;
     private final HeadReader headReader;
     private final @Nullable Page[] recentPages = new Page[RowBatch.CAPACITY];
+    private int uncheckedPageCount;
+    private boolean usesCachedValues;
     private long remainingOffset;
     private long remainingLimit;
     private int rowCount;
@@ -73,10 +83,42 @@ final class PageScanner {
 
     /** Appends the first rows of {@code request} at {@code cut} to {@code output}, or throws the error of one of them. */
     Page scan(ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
+        int start = output.size();
         int headRowCount = request.limit() > 0 ? headReader.tryRead(program, tables, request, cut, output) : 0;
-        if (headRowCount != HeadReader.DECLINED) {
-            return getLastPage(cut, headRowCount);
+        usesCachedValues = true;
+        Page page = headRowCount == HeadReader.DECLINED
+                ? scanBlocks(program, tables, request, cut, output)
+                : getLastPage(cut, headRowCount);
+        // A metered program may call volatile functions, and a second scan of an unfinished result may reach a row that
+        // fails.
+        if (program.encoding instanceof RowEncoding.DataRows
+                && !program.isMetered
+                && page.next() == null
+                && output.size() - start <= MAX_CHECKED_PAGE_BYTES
+                && !access.hasMissed()
+                && ++uncheckedPageCount == CACHE_CHECK_INTERVAL) {
+            uncheckedPageCount = 0;
+            checkCachedValues(program, tables, request, cut, output, start);
         }
+        return page;
+    }
+
+    /** Throws unless the result in {@code output} from {@code start} equals the rows of the blocks, as far as one page reaches. */
+    private void checkCachedValues(
+            ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output, int start) {
+        int end = output.size();
+        usesCachedValues = false;
+        boolean isComplete = scanBlocks(program, tables, request, cut, output).next() == null;
+        int comparedEnd = isComplete ? end : Math.min(end, start + output.size() - end);
+        checkState(
+                access.hasMissed()
+                        || Arrays.equals(output.array(), start, comparedEnd, output.array(), end, output.size()),
+                "cached values differ from their blocks at cut %s",
+                cut);
+        output.setSize(end);
+    }
+
+    private Page scanBlocks(ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
         access.clearRequiredMemory();
         remainingOffset = request.offset();
         remainingLimit = request.limit();
@@ -110,7 +152,7 @@ final class PageScanner {
         cursor.open(tables.getSpine(), request.from(), request.to(), request.isReverse(), cut);
         while (true) {
             boolean hasMore = fillBatch(program);
-            boolean isJoined = joiner.tryJoinLookups(program, tables, cut);
+            boolean isJoined = joiner.tryJoinLookups(program, tables, cut, usesCachedValues);
             if (!isJoined && batch.size() <= 1) {
                 access.markMissed();
             }

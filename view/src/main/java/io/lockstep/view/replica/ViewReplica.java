@@ -207,9 +207,12 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         return Optional.of(new CheckpointTransfer.Reader(store.getBlocks()));
     }
 
-    /** Answers {@link ViewMessage.VerifyStorage}. */
+    /** Answers {@link ViewMessage.VerifyStorage}. The audit reads only blocks, so no cached value may outlast it. */
     public void verifyStorage(long position, Consumer<Message> responder) {
         ReplicaWriter running = requireNonNull(findWriter());
+        if (position == 0) {
+            running.getTables().discardCachedValues();
+        }
         running.getTasks().runWithTables(() -> verifySlice(running, new BlockSweep(position), responder));
     }
 

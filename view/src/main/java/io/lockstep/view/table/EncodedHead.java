@@ -53,8 +53,8 @@ public final class EncodedHead {
     /** Replaces the content of the buffer by the value that {@code key} has at {@code cut}, or returns false if the slot has none. */
     public boolean tryCopyValue(byte[] key, long cut, BlockAccess access) {
         access.setSize(0);
-        int length = ValueSlots.tryCopyValue(
-                address, slotBytes, state, key, 0, key.length, cut, access.reserve(slotBytes), 0);
+        int length = requireNonNull(slots)
+                .tryCopyValue(address, slotBytes, state, key, 0, key.length, cut, access.reserve(slotBytes), 0);
         access.setSize(Math.max(length, 0));
         return length >= 0;
     }

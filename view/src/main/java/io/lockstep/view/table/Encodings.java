@@ -58,6 +58,12 @@ final class Encodings {
         }
     }
 
+    void discardValues() {
+        for (ValueSlots slots : slotsByEncoding) {
+            slots.discardValues();
+        }
+    }
+
     void onTick(long maxKeyCount, Executor background) {
         Object format = requestedFormat;
         if (format != null && slotsByEncoding.length < MAX_COUNT && findSlots(format) == null) {

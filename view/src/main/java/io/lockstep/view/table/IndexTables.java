@@ -213,6 +213,14 @@ public final class IndexTables {
         }
     }
 
+    /** Discards the encoded heads and lookup values, so that later reads encode them from the blocks again. */
+    public void discardCachedValues() {
+        spine.encodings.discardValues();
+        for (LookupTable lookup : lookups) {
+            lookup.encodings.discardValues();
+        }
+    }
+
     /** Follows the last frame of a backlog. */
     public void releaseLargeBuffers() {
         tables.forEach(VersionedTable::releaseLargeBuffers);

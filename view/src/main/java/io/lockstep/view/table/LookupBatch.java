@@ -147,11 +147,12 @@ public final class LookupBatch {
         }
         byte[] target = access.reserve(keyCount * slotBytes);
         byte[] keyBytes = keys.array();
+        ValueSlots valueSlots = requireNonNull(slots);
         int size = access.getSize();
         int missCount = 0;
         for (int i = 0; i < keyCount; i++) {
             long state = ValueSlots.getState(slotAddresses[i]);
-            int length = ValueSlots.tryCopyValue(
+            int length = valueSlots.tryCopyValue(
                     slotAddresses[i], slotBytes, state, keyBytes, keyOffsets[i], keyOffsets[i + 1], cut, target, size);
             if (length >= 0) {
                 valueStarts[i] = size;

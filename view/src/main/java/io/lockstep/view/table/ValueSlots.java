@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * invalidates them.
  *
  * <pre>
- * slot    long state, long cut from which the value holds, long key prefix, int value length, value, key if it exceeds its prefix
+ * slot    long state, long cut from which the value holds, long key prefix, short value length, short generation, value,
+ *         key if it exceeds its prefix
  * state   sequence number, has new rows before its first, is valid, is locked by a reader that fills it
  * </pre>
  *
@@ -30,6 +32,7 @@ final class ValueSlots {
     private static final int KEY_PREFIX_OFFSET = 16;
     private static final int LENGTH_OFFSET = 24;
     private static final int HEADER_BYTES = 28;
+    private static final int LENGTH_MASK = 0xFFFF;
 
     private static final long IS_LOCKED = 1;
     private static final long IS_VALID = 2;
@@ -54,6 +57,9 @@ final class ValueSlots {
     private final int direction;
     private int slotBytes = MIN_SLOT_BYTES;
 
+    /** Has no bit of {@link #LENGTH_MASK}. A slot that was filled in another generation is a miss. */
+    private final AtomicInteger generation = new AtomicInteger();
+
     // Any thread writes these statistics, and a lost update does no harm.
     private int fillCount;
     private int oversizedCount;
@@ -76,12 +82,12 @@ final class ValueSlots {
     }
 
     /**
-     * Copies the value that a key has at {@code cut} to {@code target}, which has {@code slotBytes} from {@code offset}. Returns the
+     * Copies the value that a key has at {@code cut} to {@code target}, which has {@code capacityBytes} from {@code offset}. Returns the
      * length of the value, or -1 if the slot, whose state was {@code state}, does not have it.
      */
-    static int tryCopyValue(
+    int tryCopyValue(
             long address,
-            int slotBytes,
+            int capacityBytes,
             long state,
             byte[] key,
             int from,
@@ -89,12 +95,14 @@ final class ValueSlots {
             long cut,
             byte[] target,
             int offset) {
-        int length = NativeMemory.getInt(address + LENGTH_OFFSET);
+        int lengthWord = NativeMemory.getInt(address + LENGTH_OFFSET);
+        int length = lengthWord & LENGTH_MASK;
         int keyLength = getStoredKeyLength(to - from);
         if ((state & IS_VALID) == 0
                 || NativeMemory.getLong(address + KEY_PREFIX_OFFSET) != Keys.getPrefix(key, from, to)
                 || NativeMemory.getLong(address + CUT_OFFSET) > cut
-                || length + keyLength > slotBytes - HEADER_BYTES) {
+                || !hasCurrentGeneration(lengthWord)
+                || length + keyLength > capacityBytes - HEADER_BYTES) {
             return -1;
         }
         NativeMemory.copyToArray(address + HEADER_BYTES, target, offset, length + keyLength);
@@ -136,12 +144,14 @@ final class ValueSlots {
         VarHandle.storeStoreFence();
         long keyPrefix = Keys.getPrefix(key, from, to);
         long previousPrefix = NativeMemory.getLong(address + KEY_PREFIX_OFFSET);
-        if (previousPrefix != keyPrefix || (keyLength > 0 && (state & (IS_VALID | HAS_NEW_FIRST_ROWS)) == IS_VALID)) {
+        boolean wasCurrent = (state & (IS_VALID | HAS_NEW_FIRST_ROWS)) == IS_VALID
+                && hasCurrentGeneration(NativeMemory.getInt(address + LENGTH_OFFSET));
+        if (previousPrefix != keyPrefix || (keyLength > 0 && wasCurrent)) {
             cache.recordNewKey(previousPrefix == 0);
         }
         NativeMemory.setLong(address + CUT_OFFSET, cut);
         NativeMemory.setLong(address + KEY_PREFIX_OFFSET, keyPrefix);
-        NativeMemory.setInt(address + LENGTH_OFFSET, length);
+        NativeMemory.setInt(address + LENGTH_OFFSET, generation.get() | length);
         NativeMemory.copyFromArray(value, offset, address + HEADER_BYTES, length);
         NativeMemory.copyFromArray(key, from, address + HEADER_BYTES + length, keyLength);
         // If the writer has changed the state meanwhile, the value may be outdated, and the slot stays invalid.
@@ -179,6 +189,11 @@ final class ValueSlots {
         } while (!NativeMemory.compareAndSetLong(address, state, nextState));
     }
 
+    /** Makes every slot a miss in constant time, and keeps the memory. */
+    void discardValues() {
+        generation.addAndGet(LENGTH_MASK + 1);
+    }
+
     /** Returns false if no reader uses this encoding any more. */
     boolean onTick(long maxKeyCount, Executor background) {
         DirectMappedCache.Slots slots = cache.getSlots();
@@ -209,6 +224,10 @@ final class ValueSlots {
             return -1;
         }
         return lastLength > 0 && direction * indexKey.compareToMemory(0, lastKey, lastLength) > 0 ? 1 : 0;
+    }
+
+    private boolean hasCurrentGeneration(int lengthWord) {
+        return (lengthWord & ~LENGTH_MASK) == generation.get();
     }
 
     private static int getStoredKeyLength(int keyLength) {

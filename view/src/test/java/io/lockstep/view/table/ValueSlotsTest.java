@@ -58,6 +58,17 @@ class ValueSlotsTest {
         assertThat(hasValue(otherKey, CUT)).isTrue();
     }
 
+    @Test
+    void missesAfterDiscardUntilSlotIsFilledAgain() {
+        fillSlot(KEY, ValueSlots.getState(address));
+
+        slots.discardValues();
+
+        assertThat(hasValue(KEY, CUT)).isFalse();
+        fillSlot(KEY, ValueSlots.getState(address));
+        assertThat(hasValue(KEY, CUT)).isTrue();
+    }
+
     private void invalidateKey() {
         slots.invalidate(Keys.hashForCache(KEY, 0, KEY.length), Keys.getPrefix(KEY, 0, KEY.length), null);
     }
@@ -67,7 +78,7 @@ class ValueSlotsTest {
     }
 
     private boolean hasValue(byte[] key, long cut) {
-        return ValueSlots.tryCopyValue(
+        return slots.tryCopyValue(
                         address,
                         slotBytes,
                         ValueSlots.getState(address),
