@@ -27,9 +27,9 @@ Each row adds one change to the row above it.
 Batches moved the encoding of requests into the own costs. The peer links fell from 20.2, 15.6 and 21.7 µs to 13.2, 15.4 and 12.4 µs,
 and by 1.1 kB.
 
-Two later changes were measured on a base in which the other stages had become cheaper, and only once or twice. With parameters that stay packed
+Two later changes were measured on a base in which the other stages had become cheaper, and only twice. With parameters that stay packed
 and small `RETURNING` results written in place, a write cost 20.8 and 22.5 µs and 2.2 kB. With a transaction that is its own pending
-request and needs no hash table, it cost 15.2 µs; two later builds measured 19.3 and 23.6 µs and 1.9 kB. Of that, 0.4 kB are the
+request and needs no hash table, it cost 15.2 and 16.5 µs (4.8 and 4.3% of all CPU, against 5.5 and 5.0%); two later builds measured 19.3 and 23.6 µs and 1.9 kB. Of that, 0.4 kB are the
 immutable requests that a leader keeps while it waits for locks.
 
 **The wrong guess** was that atomics, futures and allocation cost the time. The profile has no method above about 1 µs. Its samples are on the
