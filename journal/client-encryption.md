@@ -28,4 +28,4 @@ The JDK's process had less warm-up, so its figures are upper bounds, but 0.3.0 h
 | Added to a 20-row page, us | 35, 27 | 9, 7 |
 | Connecting with TLS and SCRAM, ms | 20, 14 | 5.0, 2.9 |
 
-The libraries add 8 MB. The JDK still serves other platforms, the console, and Ed25519 keys, including those of the peer connections.
+The libraries add 8 MB. The JDK still serves other platforms, the console, keys that BoringSSL does not support, and peer connections, which were not tried with it.

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TlsIT {
     /** BoringSSL serves the first key type, and the JDK the second. */
     @ParameterizedTest
-    @ValueSource(strings = {"rsa:2048", "ed25519"})
+    @ValueSource(strings = {"rsa:2048", "ed448"})
     void clientVerifiesTheCertificateAndExchangesLargeMessages(String keyType, @TempDir Path directory)
             throws Exception {
         Path certificate = directory.resolve("certificate.pem");

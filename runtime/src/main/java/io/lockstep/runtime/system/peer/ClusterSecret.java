@@ -66,7 +66,7 @@ public final class ClusterSecret {
                             new Ed25519PrivateKeyParameters(seed).generatePublicKey()),
                     key,
                     "Ed25519");
-            // Netty's binding of BoringSSL does not support Ed25519 certificates.
+            // Netty would choose BoringSSL, with which peer connections have not been tested.
             return new TlsContexts(
                     SslContextBuilder.forClient()
                             .sslProvider(SslProvider.JDK)
