@@ -33,7 +33,9 @@ Under this load most large statements are refused, the nodes run about 450 full 
 
 The margin is thus only 30 to 60 MiB, and the problem is not solved. With the heap cut to 420 MiB, a dump showed 60 MiB of frames that two stages had not yet written,
 30 MiB of operator state and 45 MiB of changes and store batches. A projector counts against the reserve only while it holds its input, and these outlive that. `large_arrays` and `write_sets`
-also reached 156 and 158 MiB, because a peer's message and a finished write set are counted without asking.
+also reached 156 and 158 MiB, because a peer's message and a finished write set are counted without asking. A Bind message of 31 MiB
+lay in an array of 48 MiB. A portal also kept its sent rows, which alone let 30 idle transactions end a node. With that fixed, one of three finished runs on that machine still
+ended a node, at the small size.
 
 ## The collector
 
