@@ -38,8 +38,8 @@ A follower copies each entry into its log, instead of writing the batch as it is
 take under 0.5 us. A stream keeps one array per payload: a range would let a slow subscription retain whole batches that it does not count.
 
 **Wrong guesses.** We expected the JIT to remove the short-lived `EntryView`s and a record per stream range; they were 430 bytes per write until
-they were reused. The planted bug "acknowledge before fsync" went undetected once batches had an acknowledgement of their own, and now sits where both
-paths meet. Deleting a segment moved the index of every group at once, which a stall probe found; the index is now in chunks.
+they were reused. The planted bug "acknowledge before fsync" went undetected once batches had an acknowledgement of their own, which showed
+that [its check was too weak](simulator.md#planted-bugs). Deleting a segment moved the index of every group at once, which a stall probe found; the index is now in chunks.
 
 20,000 Raft seeds and 1,500 cluster seeds passed.
 

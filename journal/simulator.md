@@ -69,7 +69,7 @@ eight by the tests of the `replication` module, and these by the cluster simulat
 
 | Bug | Failing seeds |
 | --- | --- |
-| Acknowledge before fsync | 32 of 100 |
+| Acknowledge before fsync (P1) | 10 of 150 |
 | Commit without a quorum | 5 of 100 |
 | No restart rule | 2 of 100 |
 | A retried write is applied again | 15 of 100 |
@@ -79,6 +79,10 @@ eight by the tests of the `replication` module, and these by the cluster simulat
 | A build skips a shard (P5) | 24 of 30 |
 | No admission for the session (P6) | 4 of 100 |
 | No admission for references (P6) | 1 of 100 |
+
+**"Acknowledge before fsync" was long detected for the wrong reason.** Any failure counted, and the planted line also made the log read bytes that
+it had not written. Without that side effect, the bug passed 300 cluster seeds, because fsyncs finished before a power loss could interrupt them.
+Half of the power losses of all nodes now follow up to 300 ms of slow disks, and the check requires a lost write.
 
 The exercise found two weak tests. The last bug survived 100 seeds until the clients ordered each product right after creating it. And two
 scripted counterexamples passed with the broken rule, because they gave the restarted replica no time to copy a log.

@@ -10,8 +10,16 @@ git ls-files -z --cached --others --exclude-standard | xargs -0 cp --parents -t 
 cd "$work_directory"
 ./mvnw -q -B -pl testing -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath.txt
 
-compile_file() {
-  javac -proc:none -cp "$(cat testing/target/classpath.txt)" -d "${1%%/src/*}/target/classes" "$1"
+compile_files() {
+  javac -proc:none -cp "$(cat testing/target/classpath.txt)" -d "${1%%/src/*}/target/classes" "$@"
+}
+
+has_unchanged_file() {
+  local file
+  for file; do
+    cmp -s "$file" "$file.original" && return 0
+  done
+  return 1
 }
 
 run_test() {
@@ -28,9 +36,9 @@ run_test() {
 exit_status=0
 while IFS='|' read -r description test expected path_pattern script; do
   [[ $description != \#* && $description =~ ${1:-.} ]] || continue
-  source_file=$(find . -path "./$path_pattern")
-  sed -i.original "$script" "$source_file"
-  if cmp -s "$source_file" "$source_file.original" || ! compile_file "$source_file"; then
+  mapfile -t source_files < <(find . -path "./$path_pattern")
+  sed -i.original "$script" "${source_files[@]}"
+  if has_unchanged_file "${source_files[@]}" || ! compile_files "${source_files[@]}"; then
     echo "OUTDATED  $description: the sed script no longer fits $source_file"
     exit_status=1
   elif [[ -n ${COMPILE_ONLY:-} ]]; then
@@ -41,7 +49,9 @@ while IFS='|' read -r description test expected path_pattern script; do
     echo "MISSED    $description: $(grep -m3 -E '^[0-9]+ seeds|ERROR' test.log | cut -c1-200)"
     exit_status=1
   fi
-  mv "$source_file.original" "$source_file"
-  compile_file "$source_file"
+  for source_file in "${source_files[@]}"; do
+    mv "$source_file.original" "$source_file"
+  done
+  compile_files "${source_files[@]}"
 done <testing/planted-bugs.txt
 exit $exit_status

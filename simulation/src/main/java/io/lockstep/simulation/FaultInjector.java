@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
 public final class FaultInjector {
     private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
     private static final int MAX_PAUSE_MILLIS = 3000;
+    private static final int MAX_SLOW_DISK_MILLIS_BEFORE_CRASH = 300;
+    private static final Duration SLOW_DISK_BLOCKING_TIME = Duration.ofSeconds(1);
     private static final String VIEW_DIRECTORY = "views";
 
     private final Simulation simulation;
@@ -98,8 +100,7 @@ public final class FaultInjector {
             case STOP -> node.crash();
             case KILL_AND_RESTART -> restartAfter(node, node::kill);
             case CRASH_AND_RESTART -> restartAfter(node, node::crash);
-            case POWER_LOSS_OF_ALL_NODES ->
-                nodeIds.stream().map(simulation::node).forEach(each -> restartAfter(each, each::crash));
+            case POWER_LOSS_OF_ALL_NODES -> crashAllNodes();
             case OLD_DISK -> loseStorage(node, () -> node.restoreStorage(simulation.drawElement(nodeImages)));
             case EMPTY_DISK -> loseStorage(node, () -> node.restoreStorage(StorageImage.EMPTY));
             case CORRUPT_LOG -> loseStorage(node, () -> node.disk().corruptRandomByte("wal"));
@@ -131,6 +132,16 @@ public final class FaultInjector {
                 startNode.accept(nodeId);
             }
         }
+    }
+
+    /** Sometimes slows the disks first. With fast ones, a write that is acknowledged before its fsync is rarely lost. */
+    private void crashAllNodes() {
+        List<SimulatedNode> nodes = nodeIds.stream().map(simulation::node).toList();
+        if (random.nextBoolean()) {
+            nodes.forEach(node -> node.setMaxBlockingTime(SLOW_DISK_BLOCKING_TIME));
+            simulation.runFor(Duration.ofMillis(random.nextInt(MAX_SLOW_DISK_MILLIS_BEFORE_CRASH)));
+        }
+        nodes.forEach(node -> restartAfter(node, node::crash));
     }
 
     private void captureImages(SimulatedNode target) {
