@@ -5,7 +5,7 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Divides replication under load into rounds. {@link RoundIntervals} chooses how far apart they are.
+ * Divides replication under load into rounds. {@code PacingPolicy} chooses how far apart they are.
  *
  * <p>Peers keep their rounds aligned by a logical clock: a node that receives entries of a later round starts that
  * round at once. Each node sends its proposals, waits for those of its peers, and syncs all of them together, so an
