@@ -6,11 +6,17 @@ import io.lockstep.runtime.system.SystemDisk;
 import io.lockstep.testing.StoredText;
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.TestCluster;
+import java.sql.Connection;
+import java.sql.ResultSet;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Runs {@code lockstep verify} against real processes, one of which has a wrong row in its RocksDB store. */
 class VerifyIT {
+    private static final List<String> DIFFERENCES =
+            List.of("node 2", "key (7): missing row (7, original)", "key (7): unexpected row (7, replaced)");
+
     @Test
     void reportsAndRepairsWrongRowOnDisk() throws Exception {
         try (TestCluster cluster = TestCluster.start()) {
@@ -28,15 +34,35 @@ class VerifyIT {
                             .exitCode())
                     .isEqualTo(2);
 
-            plantWrongRow(cluster, 2);
-            Commands.Result result = Commands.runLockstep("verify", "--url", cluster.getUrl(0));
-
-            assertThat(result.output())
-                    .contains("node 2", "key (7): missing row (7, original)", "key (7): unexpected row (7, replaced)");
+            Commands.Result result = plantAndVerify(cluster);
+            assertThat(result.output()).contains(DIFFERENCES);
             assertThat(result.exitCode()).isOne();
             assertThat(Commands.runLockstep("verify", "--url", cluster.getUrl(0))
                             .requireSuccess())
                     .contains("equal");
+        }
+    }
+
+    /** The continuous audit may repair the row first. It must then have reported it, and the row is planted again. */
+    private static Commands.Result plantAndVerify(TestCluster cluster) throws Exception {
+        long reportedCut = 0;
+        for (int attempt = 0; ; attempt++) {
+            plantWrongRow(cluster, 2);
+            Commands.Result result = Commands.runLockstep("verify", "--url", cluster.getUrl(0));
+            if (result.exitCode() != 0 || attempt == 3) {
+                return result;
+            }
+            try (Connection connection = cluster.connect(0);
+                    ResultSet audit = connection
+                            .createStatement()
+                            .executeQuery("SELECT cut, detail FROM lockstep.audits WHERE mismatch_count > 0 AND cut > "
+                                    + reportedCut + " ORDER BY cut DESC")) {
+                assertThat(audit.next())
+                        .as("the continuous audit has reported the row")
+                        .isTrue();
+                assertThat(audit.getString("detail")).contains(DIFFERENCES);
+                reportedCut = audit.getLong("cut");
+            }
         }
     }
 
