@@ -52,6 +52,7 @@ class VerifyIT {
             if (result.exitCode() != 0 || attempt == 3) {
                 return result;
             }
+            assertThat(result.output()).contains(": equal");
             try (Connection connection = cluster.connect(0);
                     ResultSet audit = connection
                             .createStatement()
