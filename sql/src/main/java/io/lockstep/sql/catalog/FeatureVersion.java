@@ -13,7 +13,7 @@ public final class FeatureVersion {
     /** The first start raises a cluster with a lower version to this one, before any node runs its roles. */
     public static final int OLDEST = 1;
 
-    public static final int LATEST = 1;
+    public static final int LATEST = 2;
 
     public static final VersionRange SUPPORTED = new VersionRange(OLDEST, LATEST);
 
