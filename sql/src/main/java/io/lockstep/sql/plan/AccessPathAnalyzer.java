@@ -171,8 +171,12 @@ final class AccessPathAnalyzer {
         };
     }
 
+    /** The implicit index of a view takes a column of any type, even one whose equal values have different keys. */
     private static boolean isColumn(Expression expression, SortKey key) {
-        return expression instanceof Expression.Column column && column.index() == key.column();
+        return expression instanceof Expression.Column column
+                && column.index() == key.column()
+                && column.type().hasCanonicalValues()
+                && !column.type().isPadded();
     }
 
     /** Returns whether {@code expression} has one value for all rows of a scan. */

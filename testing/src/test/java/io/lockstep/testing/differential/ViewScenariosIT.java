@@ -7,7 +7,9 @@ import com.google.common.base.Splitter;
 import io.lockstep.testing.process.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kinds of wrong results that incremental view engines are prone to. The expected rows are PostgreSQL's. */
@@ -90,6 +93,34 @@ class ViewScenariosIT {
                 .isInstanceOfSatisfying(
                         SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("25000"));
         assertThat(readView(connection)).isEqualTo("(1,3)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            interval    | '2 days'              | '48 hours'
+            jsonb       | '{"deposit": 50.00}'  | '{"deposit": 50}'
+            numeric     | 9.50                  | 9.5
+            numeric[]   | '{9.50}'              | '{9.5}'
+            float8      | '-0'                  | '0'
+            float4      | 'NaN'                 | 'nan'
+            float8[]    | '{-0}'                | '{0}'
+            char(4)     | 'a'                   | 'a  '
+            bpchar      | 'a '                  | 'a  '
+            bpchar[]    | '{"a "}'              | '{a}'
+            timestamptz | '2026-01-01 01:00+01' | '2026-01-01 00:00+00'
+            """)
+    void implicitIndexFindsEverySpellingOfAValue(String type, String stored, String searched) throws SQLException {
+        execute("ALTER TABLE o ADD COLUMN value " + type);
+        execute("CREATE MATERIALIZED VIEW by_value AS SELECT value, id FROM o");
+        execute("INSERT INTO o (id, value) VALUES (1, " + stored + ")");
+
+        for (String condition : List.of("value = %s", "value IN (%1$s, %1$s)")) {
+            try (Statement statement = connection.createStatement();
+                    ResultSet rows =
+                            statement.executeQuery("SELECT id FROM by_value WHERE " + condition.formatted(searched))) {
+                assertThat(rows.next()).as(condition).isTrue();
+            }
+        }
     }
 
     @Test
