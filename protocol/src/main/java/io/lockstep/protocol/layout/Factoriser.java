@@ -7,7 +7,10 @@ import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,15 +19,40 @@ final class Factoriser {
     /** Inlining projections can grow an expression exponentially with the depth of views on views. */
     private static final int MAX_EXPRESSION_NODES = 500;
 
-    private Factoriser() {}
+    /** Bounds the work of a new index, which event loops repeat wherever it runs. */
+    private static final int MAX_STEP_COUNT = 1000;
+
+    /** A join may factorise its input twice, so a chain of joins takes exponential time without these results. */
+    private final IdentityHashMap<Plan, Map<BitSet, Factorisation>> resultsByPlan = new IdentityHashMap<>();
+
+    private long remainingStepCount;
+
+    private Factoriser(long maxStepCount) {
+        remainingStepCount = maxStepCount;
+    }
 
     /** Returns a factorisation whose spine can evaluate {@code required}, which are expressions over {@code plan}. */
     static Factorisation factorise(Plan plan, List<Expression> required) {
-        return factoriseFor(plan, new BitSet(), required);
+        return new Factoriser(Long.MAX_VALUE).factoriseFor(plan, new BitSet(), required);
     }
 
-    private static Factorisation factoriseFor(Plan plan, BitSet flatColumns, List<Expression> required) {
-        Factorisation result = factoriseNode(plan, Expressions.addReferencedColumns(flatColumns, required));
+    /** Returns whether {@link #factorise} needs at most {@link #MAX_STEP_COUNT} repeated steps. */
+    static boolean isTractable(Plan plan, List<Expression> required) {
+        Factoriser factoriser = new Factoriser(MAX_STEP_COUNT);
+        var _ = factoriser.factoriseFor(plan, new BitSet(), required);
+        return factoriser.remainingStepCount >= 0;
+    }
+
+    private Factorisation factoriseFor(Plan plan, BitSet flatColumns, List<Expression> required) {
+        if (remainingStepCount < 0) {
+            return Factorisation.ofFlat(plan);
+        }
+        Map<BitSet, Factorisation> results = resultsByPlan.computeIfAbsent(plan, _ -> new HashMap<>());
+        Factorisation result =
+                results.computeIfAbsent(Expressions.addReferencedColumns(flatColumns, required), columns -> {
+                    remainingStepCount -= results.isEmpty() ? 0 : 1;
+                    return factoriseNode(plan, columns);
+                });
         boolean isUsable = !result.joins().isEmpty()
                 && result.columns().stream().allMatch(column -> countNodes(column) <= MAX_EXPRESSION_NODES)
                 && result.resolve(required).stream().allMatch(result::canEvaluateOnSpine);
@@ -32,7 +60,7 @@ final class Factoriser {
     }
 
     /** The output columns {@code flatColumns} of the result depend only on its spine. */
-    private static Factorisation factoriseNode(Plan plan, BitSet flatColumns) {
+    private Factorisation factoriseNode(Plan plan, BitSet flatColumns) {
         return switch (plan) {
             case Plan.Project project -> {
                 List<Expression> flatExpressions = flatColumns.stream()
@@ -54,7 +82,7 @@ final class Factoriser {
         };
     }
 
-    private static Factorisation factoriseJoin(Plan.Join join, BitSet flatColumns) {
+    private Factorisation factoriseJoin(Plan.Join join, BitSet flatColumns) {
         int leftWidth = join.left().types().size();
         List<Expression> outputs = replaceRightKeys(join);
         BitSet flatInputs = Expressions.addReferencedColumns(
@@ -75,7 +103,7 @@ final class Factoriser {
         return result.withColumns(result.resolve(outputs));
     }
 
-    private static @Nullable Factorisation deferJoin(Plan.Join join, BitSet flatColumns) {
+    private @Nullable Factorisation deferJoin(Plan.Join join, BitSet flatColumns) {
         Factorisation left = factoriseFor(join.left(), flatColumns, List.of());
         List<Expression> references = left.resolve(join.leftKeys());
         if (!references.stream().allMatch(left::canEvaluateOnSpine) && !areColumnsOfOneSource(references)) {
@@ -85,7 +113,7 @@ final class Factoriser {
                 new DeferredJoin(join.right(), join.rightKeys(), references, join.kind() == Plan.JoinKind.INNER));
     }
 
-    private static Factorisation joinIntoSpine(Plan.Join join, BitSet flatColumns) {
+    private Factorisation joinIntoSpine(Plan.Join join, BitSet flatColumns) {
         int leftWidth = join.left().types().size();
         BitSet leftFlatColumns = Expressions.addReferencedColumns(flatColumns, List.of(join.residual()))
                 .get(0, leftWidth);

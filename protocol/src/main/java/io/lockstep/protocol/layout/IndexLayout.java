@@ -49,6 +49,11 @@ public record IndexLayout(Plan.Project spine, List<SortKey> keys, List<Lookup> l
         return LayoutPlanner.planLayout(query, keys, isFlat, viewPartitionCount);
     }
 
+    /** Returns whether {@link #plan} finds the lookups of an index in bounded time. Any other new index must be flat. */
+    public static boolean canPlanLookups(Plan query, List<SortKey> keys) {
+        return Factoriser.isTractable(query, LayoutPlanner.listKeyColumns(query, keys));
+    }
+
     /** Returns whether projectors compute a join, so that one changed row can rewrite any number of others. */
     public boolean hasFlatJoin() {
         return containsJoin(spine) || lookups.stream().anyMatch(lookup -> containsJoin(lookup.plan()));

@@ -27,11 +27,15 @@ final class LayoutPlanner {
     }
 
     static IndexLayout planLayout(Plan query, List<SortKey> keys, boolean isFlat, int viewPartitionCount) {
-        List<Expression> keyColumns = keys.stream()
+        Factorisation factorisation =
+                isFlat ? Factorisation.ofFlat(query) : Factoriser.factorise(query, listKeyColumns(query, keys));
+        return new LayoutPlanner(factorisation).buildLayout(keys, viewPartitionCount);
+    }
+
+    static List<Expression> listKeyColumns(Plan query, List<SortKey> keys) {
+        return keys.stream()
                 .map(key -> Plans.getColumnReferences(query).get(key.column()))
                 .toList();
-        Factorisation factorisation = isFlat ? Factorisation.ofFlat(query) : Factoriser.factorise(query, keyColumns);
-        return new LayoutPlanner(factorisation).buildLayout(keys, viewPartitionCount);
     }
 
     private IndexLayout buildLayout(List<SortKey> keys, int viewPartitionCount) {

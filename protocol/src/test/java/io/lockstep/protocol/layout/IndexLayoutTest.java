@@ -17,8 +17,11 @@ import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SortKey;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -101,6 +104,41 @@ class IndexLayoutTest {
         assertThatThrownBy(() -> ViewQueryValidator.validate(plan))
                 .isInstanceOf(SqlException.class)
                 .hasMessageContaining(construct);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void plansLongChainOfJoinsOnComputedKeys() {
+        String query = "SELECT o.id, p0.name FROM orders o"
+                + repeatClause(" JOIN products p%1$d ON p%1$d.id = o.product_id - %1$d");
+
+        assertThat(describeLayout(query, 0, 1)).isNotEmpty();
+        assertThat(canPlanLookups(query)).isTrue();
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void detectsJoinsWithExponentiallyManyFactorisations() {
+        catalog = catalog.apply(
+                ((Command.Ddl) analyze("CREATE TABLE wide (id bigint PRIMARY KEY" + repeatClause(", c%d bigint") + ")")
+                                .command())
+                        .change());
+
+        assertThat(canPlanLookups(
+                        "SELECT w.id FROM wide w" + repeatClause(" JOIN products p%1$d ON p%1$d.id = w.c%1$d - 1")))
+                .isFalse();
+        assertThat(canPlanLookups(
+                        "SELECT w.id FROM wide w" + repeatClause(" JOIN products p%1$d ON p%1$d.id = w.c%1$d")))
+                .isTrue();
+    }
+
+    private static String repeatClause(String template) {
+        return IntStream.range(0, 140).mapToObj(template::formatted).collect(Collectors.joining());
+    }
+
+    private boolean canPlanLookups(String query) {
+        return IndexLayout.canPlanLookups(
+                ((Command.Query) analyze(query).command()).plan(), List.of(SortKey.ascending(0)));
     }
 
     private List<String> describeLayout(String query, int keyColumn, int viewPartitionCount) {

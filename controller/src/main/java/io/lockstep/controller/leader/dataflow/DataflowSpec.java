@@ -67,7 +67,7 @@ public record DataflowSpec(
     /** Turns a planner defect into a failed statement; once committed, the dataflow would stop all its nodes. */
     void checkPlannable(int viewPartitions) {
         try {
-            var _ = IndexLayout.plan(plan, keys, flat, viewPartitions);
+            var _ = IndexLayout.plan(plan, keys, needsFlatLayout(), viewPartitions);
         } catch (RuntimeException e) {
             throw e instanceof SqlException refusal
                     ? refusal
@@ -79,7 +79,7 @@ public record DataflowSpec(
     boolean isComputedBy(Dataflow dataflow) {
         DataflowDefinition definition = dataflow.definition();
         return definition.indexId() == indexId
-                && definition.flat() == flat
+                && (definition.flat() ? needsFlatLayout() : !flat)
                 && Arrays.equals(computeFingerprint(definition.plan()), computeFingerprint(plan));
     }
 
@@ -91,10 +91,14 @@ public record DataflowSpec(
                 indexId,
                 plan,
                 keys,
-                flat,
+                needsFlatLayout(),
                 startCut,
                 projectorPartitions,
                 viewPartitions);
+    }
+
+    private boolean needsFlatLayout() {
+        return flat || !IndexLayout.canPlanLookups(plan, keys);
     }
 
     /** Compares encodings because literals may be arrays. */
