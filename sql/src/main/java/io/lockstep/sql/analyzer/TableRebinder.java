@@ -80,7 +80,7 @@ final class TableRebinder {
             BiFunction<Analysis, ExpressionSource, Expression> binder) {
         try {
             Expression rebound = source == null
-                    ? Expressions.rewrite(stored, TableRebinder::resolveFunction)
+                    ? Expressions.rewrite(stored, this::resolveFunction)
                     : timeZones.bindLike(
                             stored,
                             context -> binder.apply(
@@ -100,14 +100,17 @@ final class TableRebinder {
     }
 
     /** Without its text, an expression keeps its casts and overloads, and gets the current implementations. */
-    private static Expression resolveFunction(Expression node) {
+    private Expression resolveFunction(Expression node) {
         if (!(node instanceof Expression.Call call)) {
             return node;
         }
         // Release 0.3.0 appended a revision number to some signatures.
         String signature = call.function().substring(0, call.function().lastIndexOf(')') + 1);
         return new Expression.Call(
-                FunctionRegistry.getBySignature(signature).getSignature(), call.arguments(), call.type());
+                FunctionRegistry.selectRevision(FunctionRegistry.getBySignature(signature), catalog.featureVersion())
+                        .getSignature(),
+                call.arguments(),
+                call.type());
     }
 
     /** Throws if a changed function now refuses a constant argument, such as a pattern, whatever text it is applied to. */

@@ -13,6 +13,9 @@ public final class FeatureVersion {
     /** The first start raises a cluster with a lower version to this one, before any node runs its roles. */
     public static final int OLDEST = 1;
 
+    /** Corrects regular expressions, numeric roots, powers and logarithms, and truncating casts to {@code char(n)}. */
+    public static final int CORRECTED_FUNCTIONS = 2;
+
     public static final int LATEST = 2;
 
     public static final VersionRange SUPPORTED = new VersionRange(OLDEST, LATEST);

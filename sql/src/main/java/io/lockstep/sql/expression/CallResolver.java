@@ -6,6 +6,7 @@ import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.function.CastContext;
+import io.lockstep.sql.function.FunctionRegistry;
 import io.lockstep.sql.function.OverloadResolver;
 import io.lockstep.sql.function.ScalarFunction;
 import io.lockstep.sql.function.UnsupportedFunctions;
@@ -23,7 +24,10 @@ final class CallResolver {
 
     private final TypeCoercer coercer;
 
-    CallResolver(TypeCoercer coercer) {
+    private final int featureVersion;
+
+    CallResolver(TypeCoercer coercer, int featureVersion) {
+        this.featureVersion = featureVersion;
         this.coercer = coercer;
     }
 
@@ -130,7 +134,7 @@ final class CallResolver {
         if (best.size() != 1) {
             throw createResolutionError(name, types, isOperator, !best.isEmpty());
         }
-        ScalarFunction function = best.getFirst();
+        ScalarFunction function = FunctionRegistry.selectRevision(best.getFirst(), featureVersion);
         if (name.equals("array_remove") && function.resultType().kind() == TypeKind.BPCHAR) {
             throw SqlException.unsupported("array_remove on character[]").withHint("Cast the array to text[].");
         }

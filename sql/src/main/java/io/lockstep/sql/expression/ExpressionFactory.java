@@ -29,9 +29,9 @@ public final class ExpressionFactory {
      * @param context supplies the time zone in which untyped literals are read
      * @param onParameterTyped receives the inferred type and the index of each parameter of type unknown
      */
-    public ExpressionFactory(EvaluationContext context, ObjIntConsumer<SqlType> onParameterTyped) {
-        coercer = new TypeCoercer(context, onParameterTyped);
-        calls = new CallResolver(coercer);
+    public ExpressionFactory(EvaluationContext context, int featureVersion, ObjIntConsumer<SqlType> onParameterTyped) {
+        coercer = new TypeCoercer(context, featureVersion, onParameterTyped);
+        calls = new CallResolver(coercer, featureVersion);
     }
 
     /** Returns an integer, bigint or numeric literal, whichever is the first that holds {@code text}. */

@@ -2,6 +2,7 @@ package io.lockstep.sql.expression;
 
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.function.CastRules;
 import io.lockstep.sql.function.Casts;
@@ -17,10 +18,12 @@ import org.jspecify.annotations.Nullable;
 /** Inserts conversions into expressions, and gives untyped literals and parameters their types. */
 final class TypeCoercer {
     private final EvaluationContext context;
+    private final int featureVersion;
     private final ObjIntConsumer<SqlType> onParameterTyped;
 
-    TypeCoercer(EvaluationContext context, ObjIntConsumer<SqlType> onParameterTyped) {
+    TypeCoercer(EvaluationContext context, int featureVersion, ObjIntConsumer<SqlType> onParameterTyped) {
         this.context = context;
+        this.featureVersion = featureVersion;
         this.onParameterTyped = onParameterTyped;
     }
 
@@ -51,10 +54,22 @@ final class TypeCoercer {
                     inferred.kind() == target.kind() ? castContext : CastContext.EXPLICIT);
         }
         boolean isExplicit = castContext == CastContext.EXPLICIT;
+        if (isExplicit
+                && target.kind() == TypeKind.BPCHAR
+                && target.typmod() >= 0
+                && featureVersion >= FeatureVersion.CORRECTED_FUNCTIONS) {
+            // Truncation can expose trailing spaces, so it precedes the conversion that removes them.
+            SqlType truncated = new SqlType(TypeKind.VARCHAR, target.typmod(), target.isArray());
+            return createCast(createCast(expression, truncated, true), target, true);
+        }
+        return createCast(expression, target, isExplicit);
+    }
+
+    private Expression createCast(Expression expression, SqlType target, boolean isExplicit) {
         if (expression instanceof Expression.Literal literal) {
             return coerceLiteral(literal, target, isExplicit);
         }
-        if (source.isUnknown() && !target.isString()) {
+        if (expression.type().isUnknown() && !target.isString()) {
             return new Expression.Cast(new Expression.Cast(expression, SqlType.TEXT, false), target, isExplicit);
         }
         return new Expression.Cast(expression, target, isExplicit);

@@ -19,6 +19,15 @@ final class FunctionDefinitions {
             Maps.uniqueIndex(List.of(TypeKind.values()), TypeKind::catalogName);
 
     private final ImmutableList.Builder<ScalarFunction> functions = ImmutableList.builder();
+    private final int featureVersion;
+
+    FunctionDefinitions(int featureVersion) {
+        this.featureVersion = featureVersion;
+    }
+
+    int getFeatureVersion() {
+        return featureVersion;
+    }
 
     <A> void addUnary(String declaration, ScalarFunction.Unary<A> body) {
         add(declaration, Volatility.IMMUTABLE, true, body);
@@ -62,7 +71,8 @@ final class FunctionDefinitions {
                 .toList();
         SqlType resultType = parseType(declaration.substring(close + 3));
         for (String name : LIST_SPLITTER.split(declaration.substring(0, open))) {
-            functions.add(new ScalarFunction(name, parameterTypes, resultType, volatility, isStrict, body));
+            functions.add(
+                    new ScalarFunction(name, parameterTypes, resultType, volatility, isStrict, featureVersion, body));
         }
     }
 

@@ -3,10 +3,12 @@ package io.lockstep.sql.function;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.List;
 
 /** The built-in scalar functions and operators. An operator's name is its symbol. */
@@ -14,8 +16,10 @@ public final class FunctionRegistry {
     private static final ImmutableList<ScalarFunction> FUNCTIONS = createFunctions();
     private static final ImmutableListMultimap<String, ScalarFunction> BY_NAME =
             Multimaps.index(FUNCTIONS, ScalarFunction::name);
+    private static final ImmutableListMultimap<String, ScalarFunction> REVISIONS_BY_NAME =
+            Multimaps.index(createRevisions(), ScalarFunction::name);
     private static final ImmutableMap<String, ScalarFunction> BY_SIGNATURE =
-            Maps.uniqueIndex(FUNCTIONS, ScalarFunction::getSignature);
+            Maps.uniqueIndex(listFunctions(), ScalarFunction::getSignature);
 
     private FunctionRegistry() {}
 
@@ -24,7 +28,16 @@ public final class FunctionRegistry {
     }
 
     public static List<ScalarFunction> listFunctions() {
-        return List.copyOf(BY_NAME.values());
+        return ImmutableList.copyOf(Iterables.concat(BY_NAME.values(), REVISIONS_BY_NAME.values()));
+    }
+
+    /** Returns the implementation of {@code overload} that statements use under {@code featureVersion}. */
+    public static ScalarFunction selectRevision(ScalarFunction overload, int featureVersion) {
+        return REVISIONS_BY_NAME.get(overload.name()).reverse().stream()
+                .filter(revision -> revision.featureVersion() <= featureVersion
+                        && revision.parameterTypes().equals(overload.parameterTypes()))
+                .findFirst()
+                .orElse(overload);
     }
 
     public static ScalarFunction getBySignature(String signature) {
@@ -36,7 +49,7 @@ public final class FunctionRegistry {
     }
 
     private static ImmutableList<ScalarFunction> createFunctions() {
-        FunctionDefinitions definitions = new FunctionDefinitions();
+        FunctionDefinitions definitions = new FunctionDefinitions(FeatureVersion.OLDEST);
         ArithmeticOperators.define(definitions);
         MathFunctions.define(definitions);
         NumericFunctions.define(definitions);
@@ -50,6 +63,14 @@ public final class FunctionRegistry {
         JsonFunctions.define(definitions);
         ArrayFunctions.define(definitions);
         SessionFunctions.define(definitions);
+        return definitions.build();
+    }
+
+    /** Returns the later implementations of overloads, in the order of their feature versions. */
+    private static ImmutableList<ScalarFunction> createRevisions() {
+        FunctionDefinitions definitions = new FunctionDefinitions(FeatureVersion.CORRECTED_FUNCTIONS);
+        NumericFunctions.define(definitions);
+        RegexFunctions.define(definitions);
         return definitions.build();
     }
 }

@@ -2,6 +2,7 @@ package io.lockstep.sql.function;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
 import io.lockstep.runtime.work.WorkMeter;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.type.Numerics;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -15,10 +16,22 @@ final class NumericFunctions {
     /** Bounds the time of one evaluation. */
     private static final int MAX_RESULT_DIGITS = 2600;
 
-    private NumericFunctions() {}
+    /** Beyond this exponent, the library's power loses more than its guard digits for a base near 1. */
+    private static final BigDecimal MAX_DIRECT_EXPONENT = BigDecimal.valueOf(10_000);
+
+    /** Whether these are the implementations of {@link FeatureVersion#CORRECTED_FUNCTIONS}. */
+    private final boolean isCorrected;
+
+    private NumericFunctions(int featureVersion) {
+        isCorrected = featureVersion >= FeatureVersion.CORRECTED_FUNCTIONS;
+    }
 
     static void define(FunctionDefinitions functions) {
-        functions.addUnary("sqrt(numeric): numeric", NumericFunctions::computeSquareRoot);
+        new NumericFunctions(functions.getFeatureVersion()).addOverloads(functions);
+    }
+
+    private void addOverloads(FunctionDefinitions functions) {
+        functions.addUnary("sqrt(numeric): numeric", this::computeSquareRoot);
         functions.addUnary(
                 "exp(numeric): numeric",
                 (BigDecimal value) -> computeRounded(
@@ -28,19 +41,45 @@ final class NumericFunctions {
         functions.addUnary(
                 "ln(numeric): numeric",
                 (BigDecimal value) -> computeRounded(
-                        estimateLogarithmDigits(value), value.scale(), context -> BigDecimalMath.log(value, context)));
+                        estimateLogarithmDigits(value),
+                        value.scale(),
+                        context -> computeNaturalLogarithm(value, context)));
         functions.addUnary(
                 "log log10(numeric): numeric", (BigDecimal value) -> computeLogarithm(BigDecimal.TEN, value));
-        functions.addBinary("log(numeric, numeric): numeric", NumericFunctions::computeLogarithm);
-        functions.addBinary("power pow ^(numeric, numeric): numeric", NumericFunctions::computePower);
+        functions.addBinary("log(numeric, numeric): numeric", this::computeLogarithm);
+        functions.addBinary("power pow ^(numeric, numeric): numeric", this::computePower);
     }
 
-    private static BigDecimal computeSquareRoot(BigDecimal value) {
+    private BigDecimal computeSquareRoot(BigDecimal value) {
         MathFunctions.checkRadicand(value.signum());
-        return computeRounded(2.0 * Numerics.getWeight(value) + 1, value.scale(), value::sqrt);
+        // Truncating the guard digits avoids rounding twice.
+        RoundingMode mode = isCorrected ? RoundingMode.DOWN : RoundingMode.HALF_UP;
+        return computeRounded(
+                2.0 * Numerics.getWeight(value) + 1,
+                value.scale(),
+                context -> value.sqrt(new MathContext(context.getPrecision(), mode)));
     }
 
-    private static BigDecimal computeLogarithm(BigDecimal base, BigDecimal value) {
+    /** Near 1 the library's error is absolute, so each leading zero of the result needs another digit. */
+    private BigDecimal computeNaturalLogarithm(BigDecimal value, MathContext context) {
+        if (!isCorrected) {
+            return BigDecimalMath.log(value, context);
+        }
+        BigDecimal distanceFromOne = value.subtract(BigDecimal.ONE);
+        int zeroCount = Math.max(0, -BigDecimalMath.exponent(distanceFromOne));
+        if (distanceFromOne.signum() == 0 || zeroCount > context.getPrecision()) {
+            return distanceFromOne.round(context);
+        }
+        MathContext extended = new MathContext(context.getPrecision() + zeroCount);
+        // The library's time grows with the length and the magnitude of its argument.
+        int magnitude = zeroCount > 1 ? 0 : BigDecimalMath.exponent(value);
+        BigDecimal logarithm = BigDecimalMath.log(value.round(extended).scaleByPowerOfTen(-magnitude), extended);
+        return magnitude == 0
+                ? logarithm
+                : logarithm.add(BigDecimalMath.log(BigDecimal.TEN, extended).multiply(BigDecimal.valueOf(magnitude)));
+    }
+
+    private BigDecimal computeLogarithm(BigDecimal base, BigDecimal value) {
         int digitCount = estimateLogarithmDigits(value) - estimateLogarithmDigits(base);
         if (base.compareTo(BigDecimal.ONE) == 0) {
             throw Numerics.createDivisionByZeroError();
@@ -48,10 +87,11 @@ final class NumericFunctions {
         return computeRounded(
                 digitCount,
                 Math.max(base.scale(), value.scale()),
-                context -> BigDecimalMath.log(value, context).divide(BigDecimalMath.log(base, context), context));
+                context -> computeNaturalLogarithm(value, context)
+                        .divide(computeNaturalLogarithm(base, context), context));
     }
 
-    private static BigDecimal computePower(BigDecimal base, BigDecimal exponent) {
+    private BigDecimal computePower(BigDecimal base, BigDecimal exponent) {
         boolean isInteger = exponent.stripTrailingZeros().scale() <= 0;
         MathFunctions.checkPowerArguments(base.signum(), exponent.signum(), isInteger);
         int minScale = isInteger
@@ -60,13 +100,35 @@ final class NumericFunctions {
         if (base.signum() == 0) {
             return computeRounded(0, minScale, _ -> exponent.signum() == 0 ? BigDecimal.ONE : BigDecimal.ZERO);
         }
-        double digitCount = estimateLog10(base.abs()) * exponent.doubleValue();
+        double digitCount = estimatePowerDigits(base.abs(), exponent);
         // As in PostgreSQL 15, a small result of an integer exponent gets no extra scale.
         BigDecimal magnitude = computeRounded(
                 isInteger && digitCount > -2 * Numerics.MAX_RESULT_SCALE ? Math.max(0, digitCount) : digitCount,
                 minScale,
-                context -> BigDecimalMath.pow(base.abs(), exponent, context));
+                context -> isCorrected && (!isInteger || exponent.abs().compareTo(MAX_DIRECT_EXPONENT) > 0)
+                        ? BigDecimalMath.exp(computeScaledLogarithm(base.abs(), exponent, context), context)
+                        : BigDecimalMath.pow(base.abs(), exponent, context));
         return base.signum() < 0 && exponent.toBigInteger().testBit(0) ? magnitude.negate() : magnitude;
+    }
+
+    private BigDecimal computeScaledLogarithm(BigDecimal value, BigDecimal factor, MathContext context) {
+        MathContext extended = new MathContext(context.getPrecision() + GUARD_DIGITS);
+        return computeNaturalLogarithm(value, extended).multiply(factor, extended);
+    }
+
+    private double estimatePowerDigits(BigDecimal base, BigDecimal exponent) {
+        double estimate = estimateLog10(base) * exponent.doubleValue();
+        BigDecimal distanceFromOne = base.subtract(BigDecimal.ONE, MathContext.DECIMAL128);
+        double distance = distanceFromOne.doubleValue();
+        if (Math.abs(distance) > 0.1) {
+            return estimate;
+        }
+        // A double holds neither a base this close to 1, nor every distance and exponent.
+        double accurate =
+                distanceFromOne.multiply(exponent.round(MathContext.DECIMAL128)).doubleValue()
+                        * (distance == 0 ? 1 : StrictMath.log1p(distance) / distance)
+                        / StrictMath.log(10);
+        return isCorrected || Math.abs(accurate) > Numerics.MAX_INTEGER_DIGITS ? accurate : estimate;
     }
 
     /** Evaluates {@code function}, whose result is about {@code 10^digitCount}, and rounds it to its result scale. */

@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.re2j.Matcher;
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.type.TextBuilder;
 import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.sql.type.Values;
@@ -14,17 +15,28 @@ import org.jspecify.annotations.Nullable;
 
 /** The operators and functions of regular expressions. */
 final class RegexFunctions {
-    private RegexFunctions() {}
+    /** Whether these are the implementations of {@link FeatureVersion#CORRECTED_FUNCTIONS}. */
+    private final boolean isCorrected;
+
+    private RegexFunctions(int featureVersion) {
+        isCorrected = featureVersion >= FeatureVersion.CORRECTED_FUNCTIONS;
+    }
 
     static void define(FunctionDefinitions functions) {
+        new RegexFunctions(functions.getFeatureVersion()).addOverloads(functions);
+    }
+
+    private void addOverloads(FunctionDefinitions functions) {
         PatternFunctions.defineMatchOperator(
                 functions,
                 "~",
-                (text, regex) -> RegularExpression.compile(regex, false).occursIn(text));
+                (text, regex) ->
+                        RegularExpression.compile(regex, false, isCorrected).occursIn(text));
         PatternFunctions.defineMatchOperator(
                 functions,
                 "~*",
-                (text, regex) -> RegularExpression.compile(regex, true).occursIn(text));
+                (text, regex) ->
+                        RegularExpression.compile(regex, true, isCorrected).occursIn(text));
         functions.addBinary("substring(text, text): text", (String text, String regex) -> {
             List<String> groups = findGroups(text, regex, "");
             return groups == null ? null : groups.getFirst();
@@ -44,18 +56,18 @@ final class RegexFunctions {
                 "regexp_replace(text, text, text, text): text",
                 values ->
                         replaceMatches((String) values[0], (String) values[1], (String) values[2], (String) values[3]));
-        functions.addBinary(
-                "regexp_split_to_array regexp_split_to_table(text, text): text[]", RegexFunctions::splitAtMatches);
+        functions.addBinary("regexp_split_to_array regexp_split_to_table(text, text): text[]", this::splitAtMatches);
     }
 
-    private static Matcher createMatcher(String text, String regex, String flags) {
+    private Matcher createMatcher(String text, String regex, String flags) {
         if (!CharMatcher.anyOf("ic").matchesAllOf(flags)) {
             throw SqlException.unsupported("regular expression option \"" + flags + "\"");
         }
-        return RegularExpression.compile(regex, flags.endsWith("i")).createMatcher(text);
+        return RegularExpression.compile(regex, flags.endsWith("i"), isCorrected)
+                .createMatcher(text);
     }
 
-    private static @Nullable List<String> findGroups(String text, String regex, String flags) {
+    private @Nullable List<String> findGroups(String text, String regex, String flags) {
         Matcher matcher = createMatcher(text, regex, flags);
         return matcher.find()
                 ? IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
@@ -66,15 +78,25 @@ final class RegexFunctions {
                 : null;
     }
 
-    private static String replaceMatches(String text, String regex, String replacement, String flags) {
+    private String replaceMatches(String text, String regex, String replacement, String flags) {
         Matcher matcher = createMatcher(text, regex, flags.replace("g", ""));
         TextBuilder output = new TextBuilder();
         int copiedIndex = 0;
-        for (boolean isFirst = true; (isFirst || flags.contains("g")) && matcher.find(); isFirst = false) {
+        for (boolean hasMatch = matcher.find();
+                hasMatch;
+                hasMatch = flags.contains("g") && findNextMatch(matcher, text)) {
             appendReplacement(output.append(text, copiedIndex, matcher.start()), replacement, matcher);
             copiedIndex = matcher.end();
         }
         return output.append(text, copiedIndex, text.length()).build();
+    }
+
+    /** After an empty match RE2 advances by one UTF-16 unit, which can be half of a character. */
+    private boolean findNextMatch(Matcher matcher, String text) {
+        int endIndex = matcher.end();
+        return (isCorrected && matcher.start() == endIndex && endIndex < text.length())
+                ? matcher.find(text.offsetByCodePoints(endIndex, 1))
+                : matcher.find();
     }
 
     private static void appendReplacement(TextBuilder output, String replacement, Matcher matcher) {
@@ -93,10 +115,11 @@ final class RegexFunctions {
         }
     }
 
-    private static List<String> splitAtMatches(String text, String regex) {
+    private List<String> splitAtMatches(String text, String regex) {
         List<String> parts = new ArrayList<>();
         int partStart = 0;
-        for (Matcher matcher = createMatcher(text, regex, ""); matcher.find(); ) {
+        Matcher matcher = createMatcher(text, regex, "");
+        for (boolean hasMatch = matcher.find(); hasMatch; hasMatch = findNextMatch(matcher, text)) {
             if (matcher.end() > partStart && matcher.start() < text.length()) {
                 parts.add(TextFunctions.copyElement(text, partStart, matcher.start()));
                 partStart = matcher.end();

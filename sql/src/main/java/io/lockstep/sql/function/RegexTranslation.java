@@ -1,7 +1,10 @@
 package io.lockstep.sql.function;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Range;
+import com.google.common.primitives.Ints;
 import io.lockstep.sql.SqlException;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,12 +20,24 @@ final class RegexTranslation {
                     + "|\\{\\d+}\\??|\\(\\?(?:<?[=!]|:|[a-z]+\\))|" + ATOM.pattern(),
             Pattern.DOTALL);
 
+    /**
+     * RE2 turns {@code [Yy]} into a case-insensitive literal, and confuses that with {@code Y} when it factors adjacent
+     * alternatives. An alternative between them prevents this. It never matches, because text cannot contain U+0000.
+     */
+    private static final String ALTERNATIVE_SEPARATOR = "|\\x00|";
+
+    /** RE2's case folding of these Cyrillic letters never terminates. */
+    private static final Range<Integer> UNFOLDABLE_CODE_POINTS = Range.closed(0x1c80, 0x1c88);
+
     private final StringBuilder output = new StringBuilder();
+    private final boolean isCorrected;
     private boolean ignoresCase;
     private boolean hasGreedyPart;
     private boolean hasReluctantPart;
 
-    RegexTranslation(String regex, boolean ignoresCase) {
+    /** If {@code isCorrected}, the output spells out both letter cases, and must be compiled as case-sensitive. */
+    RegexTranslation(String regex, boolean ignoresCase, boolean isCorrected) {
+        this.isCorrected = isCorrected;
         this.ignoresCase = ignoresCase;
         for (Matcher token = TOKEN.matcher(regex); token.find(); ) {
             if (token.group("bracket") != null) {
@@ -32,7 +47,7 @@ final class RegexTranslation {
                         token.group().length() > 1 && token.group().endsWith("?");
                 hasReluctantPart |= isReluctant;
                 hasGreedyPart |= !isReluctant;
-                output.append(token.group());
+                output.append(isCorrected && token.group().equals("|") ? ALTERNATIVE_SEPARATOR : token.group());
             } else {
                 output.append(
                         token.group().startsWith("(?")
@@ -63,15 +78,32 @@ final class RegexTranslation {
             throw SqlException.unsupported("the lookaround or option " + prefix + " in a regular expression");
         }
         ignoresCase |= prefix.contains("i");
-        return prefix;
+        return isCorrected && prefix.endsWith(")") ? "(?s)" : prefix;
     }
 
     /** In collation C only ASCII letters have a case, whereas RE2 folds all letters. */
     private String translateAtom(String atom) {
-        if (atom.startsWith("\\") && atom.length() > 1) {
-            return translateEscape(atom, false);
+        boolean isEscape = atom.startsWith("\\") && atom.length() > 1;
+        String exact = isEscape ? translateEscape(atom, false) : atom;
+        if (!ignoresCase) {
+            return exact;
         }
-        return ignoresCase && atom.charAt(0) > Ascii.MAX ? "(?-i:" + atom + ")" : atom;
+        int codePoint = isEscape ? decodeHexEscape(atom) : atom.codePointAt(0);
+        if (isCorrected) {
+            return codePoint <= Ascii.MAX && Character.isLetter(codePoint)
+                    ? "[%c%c]".formatted(codePoint, codePoint ^ ('a' - 'A'))
+                    : exact;
+        }
+        return (isEscape ? UNFOLDABLE_CODE_POINTS.contains(codePoint) : codePoint > Ascii.MAX)
+                ? "(?-i:" + exact + ")"
+                : exact;
+    }
+
+    /** Returns the code point that {@code escape} gives in hexadecimal digits, or 0 for any other escape. */
+    private static int decodeHexEscape(String escape) {
+        return "xuU".indexOf(escape.charAt(1)) < 0
+                ? 0
+                : Objects.requireNonNullElse(Ints.tryParse(escape.substring(2), 16), 0);
     }
 
     private String translateBracket(String bracket) {

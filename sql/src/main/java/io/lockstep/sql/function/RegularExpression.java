@@ -24,7 +24,7 @@ final class RegularExpression {
             .executor(Runnable::run)
             .build();
 
-    private record Source(String text, boolean ignoresCase) {}
+    private record Source(String text, boolean ignoresCase, boolean isCorrected) {}
 
     /** Upper bounds of the compiled program. */
     private record ProgramSize(long instructionCount, long groupCount) {
@@ -40,9 +40,10 @@ final class RegularExpression {
 
     private RegularExpression(Source source) {
         size = checkSize(source.text());
-        RegexTranslation translation = new RegexTranslation(source.text(), source.ignoresCase());
+        RegexTranslation translation = new RegexTranslation(source.text(), source.ignoresCase(), source.isCorrected());
         hasMixedGreediness = translation.hasGreedyPart() && translation.hasReluctantPart();
-        pattern = compilePattern(translation.getOutput(), translation.hasReluctantPart(), source.ignoresCase());
+        pattern = compilePattern(
+                translation.getOutput(), translation.hasReluctantPart(), source.ignoresCase() && !source.isCorrected());
     }
 
     static Pattern compilePattern(String re2Text, boolean isReluctant, boolean ignoresCase) {
@@ -56,8 +57,8 @@ final class RegularExpression {
         }
     }
 
-    static RegularExpression compile(String text, boolean ignoresCase) {
-        Source source = new Source(text, ignoresCase);
+    static RegularExpression compile(String text, boolean ignoresCase, boolean isCorrected) {
+        Source source = new Source(text, ignoresCase, isCorrected);
         RegularExpression expression = CACHE.getIfPresent(source);
         // The charge assumes that most calls hit the cache, whose content varies between the runs of a simulation.
         long programBytes = (expression == null ? checkSize(text) : expression.size).estimateBytes();
@@ -111,7 +112,8 @@ final class RegularExpression {
             throw new SqlException(SqlState.INVALID_REGULAR_EXPRESSION, "regular expression is too complex");
         }
         return new ProgramSize(
-                (text.length() + 2 * atomRepetitionCount + 1) * (long) groupRepetitionCount,
+                (text.length() + 2 * (atomRepetitionCount + CharMatcher.is('|').countIn(text)) + 1)
+                        * (long) groupRepetitionCount,
                 CharMatcher.is('(').countIn(text));
     }
 }

@@ -1,5 +1,6 @@
 package io.lockstep.sql.function;
 
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * One overload of a function or operator.
  *
  * @param isStrict whether a null argument gives null without a call of {@code body}
+ * @param featureVersion the first {@link FeatureVersion} under which statements bind to this implementation
  */
 public record ScalarFunction(
         String name,
@@ -17,12 +19,14 @@ public record ScalarFunction(
         SqlType resultType,
         Volatility volatility,
         boolean isStrict,
+        int featureVersion,
         Body body) {
     /** Returns the name by which stored expressions refer to this overload, such as {@code round(numeric,int4)}. */
     public String getSignature() {
         return parameterTypes.stream()
                 .map(type -> type.kind().catalogName() + (type.isArray() ? "[]" : ""))
-                .collect(Collectors.joining(",", name + "(", ")"));
+                .collect(Collectors.joining(
+                        ",", name + "(", featureVersion > FeatureVersion.OLDEST ? ")@" + featureVersion : ")"));
     }
 
     /** An implementation. The fixed-arity forms avoid an argument array. */

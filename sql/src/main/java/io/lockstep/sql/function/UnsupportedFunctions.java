@@ -3,6 +3,7 @@ package io.lockstep.sql.function;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import io.lockstep.sql.Identifiers;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;
 
@@ -61,7 +62,7 @@ public final class UnsupportedFunctions {
     }
 
     private static ImmutableList<ScalarFunction> parseOverloads(String declarations) {
-        FunctionDefinitions definitions = new FunctionDefinitions();
+        FunctionDefinitions definitions = new FunctionDefinitions(FeatureVersion.OLDEST);
         declarations.lines().forEach(declaration -> definitions.addImmutable(declaration + ": void", _ -> null));
         return definitions.build();
     }

@@ -144,6 +144,32 @@ class CatalogRebinderTest {
     }
 
     private static Catalog rebind(Catalog catalog) {
-        return CatalogRebinder.rebindCatalog(catalog.withFeatureVersion(0), FeatureVersion.OLDEST, _ -> {});
+        return CatalogRebinder.rebindCatalog(catalog.withFeatureVersion(0), FeatureVersion.LATEST, _ -> {});
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "b ~ 'Y|[Yy]es'",
+                "regexp_replace(b, '', ' ', 'g') = b",
+                "b::char(4) = a",
+                "power(n::numeric, 2) > 1"
+            })
+    void upgradeBindsCorrectedFunctions(String condition) {
+        Catalog released = schema.getCatalog().withFeatureVersion(1);
+        for (String sql : List.of(
+                "CREATE MATERIALIZED VIEW unaffected AS SELECT lower(b) FROM t",
+                "CREATE MATERIALIZED VIEW v AS SELECT id FROM t WHERE " + condition,
+                "CREATE TABLE checked (a char(5), b text, n bigint PRIMARY KEY, CHECK (" + condition + "))")) {
+            BoundStatement bound =
+                    new Analyzer(released, Map.of(), EvaluationContext.EMPTY).analyze(SqlParser.parse(sql), List.of());
+            released = released.apply(((Command.Ddl) bound.command()).change());
+        }
+
+        Catalog upgraded = CatalogRebinder.rebindCatalog(released, FeatureVersion.LATEST, _ -> {});
+
+        assertThat(upgraded.listChangedIds(released))
+                .map(id -> upgraded.findRelation(id).name())
+                .containsExactlyInAnyOrder("v", "checked");
     }
 }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -14,7 +16,7 @@ final class RegularExpressionTest {
     @ParameterizedTest
     @ValueSource(strings = {"(a)\\1", "a(?=b)", "(?<!a)b", "(?m)^a", "\\ma", "(.*?)(\\d+)", "a+?|b"})
     void refusesPatternThatWouldMatchDifferently(String regex) {
-        assertThatThrownBy(() -> RegularExpression.compile(regex, true).createMatcher(""))
+        assertThatThrownBy(() -> RegularExpression.compile(regex, true, true).createMatcher(""))
                 .isInstanceOfSatisfying(
                         SqlException.class,
                         error -> assertThat(error.error().sqlState()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED));
@@ -22,8 +24,20 @@ final class RegularExpressionTest {
 
     @Test
     void acceptsLongestBracketExpression() {
-        assertThat(RegularExpression.compile("[" + "a".repeat(9_998) + "]", false)
+        assertThat(RegularExpression.compile("[" + "a".repeat(9_998) + "]", false, true)
                         .occursIn("a"))
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void caseInsensitiveEscapeOfEveryCasedLetterMatchesItself(boolean isCorrected) {
+        IntStream.rangeClosed(1, Character.MAX_CODE_POINT)
+                .filter(codePoint -> Character.toLowerCase(codePoint) != Character.toUpperCase(codePoint))
+                .forEach(codePoint -> assertThat(
+                                RegularExpression.compile("\\U%08x".formatted(codePoint), true, isCorrected)
+                                        .occursIn(Character.toString(codePoint)))
+                        .isTrue());
     }
 }

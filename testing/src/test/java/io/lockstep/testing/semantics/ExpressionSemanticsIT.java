@@ -30,7 +30,9 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
@@ -43,7 +45,20 @@ class ExpressionSemanticsIT {
     @ParameterizedTest
     @ValueSource(strings = {"UTC", "America/New_York"})
     void evaluatesExpressionsLikePostgres(String timeZone) throws Exception {
-        List<String> expressions = StatementTemplates.readStatements("expressions.txt");
+        compareWithPostgres(StatementTemplates.readStatements("expressions.txt"), timeZone);
+    }
+
+    @Test
+    void evaluatesRandomPatternsLikePostgres() throws Exception {
+        RandomPatterns patterns = new RandomPatterns(Long.getLong("patterns.seed", 1));
+        compareWithPostgres(
+                Stream.generate(patterns::drawExpression)
+                        .limit(Integer.getInteger("patterns.count", 10_000))
+                        .toList(),
+                "UTC");
+    }
+
+    private static void compareWithPostgres(List<String> expressions, String timeZone) throws Exception {
         List<String> differences = new ArrayList<>();
         int valueCount = 0;
         try (TestPostgres postgres = TestPostgres.start();
