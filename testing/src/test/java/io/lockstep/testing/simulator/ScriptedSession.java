@@ -1,0 +1,66 @@
+package io.lockstep.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.simulation.Simulation;
+import io.lockstep.testing.simulator.SqlClient.Response;
+
+/** A session whose calls run the simulation until they are answered. A result is {@code a,b;c,d} or {@code ERROR 42P01}. */
+final class ScriptedSession {
+    private final Simulation simulation;
+    private final SqlClient client;
+    private Response response;
+
+    ScriptedSession(SimulatedCluster cluster, int nodeId) {
+        simulation = cluster.simulation();
+        client = new SqlClient(cluster, nodeId);
+    }
+
+    /** Sends each of {@code queries} as one simple query, fails unless it succeeds, and returns the last result. */
+    String execute(String... queries) {
+        String result = "";
+        for (String sql : queries) {
+            result = query(sql);
+            assertThat(response.isSuccess()).as("%s: %s", sql, response).isTrue();
+        }
+        return result;
+    }
+
+    /** Returns the result of the last statement of {@code sql}, or the error. */
+    String query(String sql) {
+        sendQuery(sql);
+        return awaitResult();
+    }
+
+    void sendQuery(String sql) {
+        sendMessages(new FrontendMessages().addQuery(sql));
+    }
+
+    void sendMessages(FrontendMessages messages) {
+        response = null;
+        client.sendRequest(messages, SqlClient.NO_TIMEOUT, received -> response = received);
+    }
+
+    boolean hasResponse() {
+        return response != null;
+    }
+
+    String awaitResult() {
+        simulation.runUntil(this::hasResponse, SimulatedCluster.RECOVERY_TIMEOUT);
+        if (!response.isSuccess()) {
+            return "ERROR " + response.sqlState();
+        }
+        return response.results().isEmpty()
+                ? ""
+                : String.join(";", response.results().getLast());
+    }
+
+    /** Returns the value of {@code lockstep.token} in the last ParameterStatus. */
+    String getReportedToken() {
+        return client.token();
+    }
+
+    void close() {
+        client.close();
+    }
+}

@@ -1,0 +1,65 @@
+package io.lockstep.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When the snapshot of a cursor, a portal or a read-only transaction starts and ends. */
+class SnapshotLifetimeSimulationTest extends ScriptedSimulationBase {
+    private static final String QUERY = "SELECT id FROM orders WHERE id = 1";
+
+    private ScriptedSession session;
+
+    @BeforeEach
+    void createTable() {
+        session = startCluster();
+        session.execute("CREATE TABLE orders (id int PRIMARY KEY)");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BEGIN, WITH HOLD, ROLLBACK", "BEGIN; SAVEPOINT s, WITHOUT HOLD, ROLLBACK TO s"})
+    void rollbackClosesItsCursors(String begin, String holdClause, String rollback) {
+        session.execute(
+                begin, "INSERT INTO orders VALUES (1)", "DECLARE c CURSOR " + holdClause + " FOR " + QUERY, rollback);
+        String result = session.query("FETCH ALL c");
+
+        knownBug.expectFailure("but was: \"1\"");
+        assertThat(result).isEqualTo("ERROR 34000");
+    }
+
+    @Test
+    void portalTakesItsSnapshotAtBind() {
+        session.execute("INSERT INTO orders VALUES (1)", "BEGIN");
+        session.sendMessages(new FrontendMessages()
+                .addParse("query", QUERY)
+                .addBind("portal", "query")
+                .addSync());
+        assertThat(session.awaitResult()).isEmpty();
+        session.execute("DELETE FROM orders WHERE id = 1");
+        session.sendMessages(new FrontendMessages().addExecute("portal", 100).addSync());
+        String result = session.awaitResult();
+
+        knownBug.expectFailure("but was: \"\"");
+        assertThat(result).isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"REFRESH MATERIALIZED VIEW order_list", "ALTER SYSTEM SET view_partitions = 2"})
+    void readOnlyTransactionOutlivesARebuild(String rebuild) {
+        session.execute(
+                "INSERT INTO orders VALUES (1)",
+                "CREATE MATERIALIZED VIEW order_list AS SELECT id FROM orders",
+                "BEGIN READ ONLY",
+                "SELECT id FROM order_list");
+        openSession(1).execute(rebuild);
+        runForSeconds(20);
+        String result = session.query("SELECT id FROM order_list");
+
+        knownBug.expectFailure("ERROR 40001");
+        assertThat(result).isEqualTo("1");
+    }
+}

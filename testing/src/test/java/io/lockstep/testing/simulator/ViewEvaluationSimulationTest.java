@@ -1,0 +1,63 @@
+package io.lockstep.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Views and their audit over rows that an expression cannot evaluate, or whose equal values differ in spelling. */
+class ViewEvaluationSimulationTest extends ScriptedSimulationBase {
+    private ScriptedSession session;
+
+    @BeforeEach
+    void startNodes() {
+        session = startCluster();
+    }
+
+    @Test
+    void leftJoinViewSkipsTheUntakenBranch() {
+        session.execute(
+                "CREATE TABLE products (product_id int PRIMARY KEY, price int)",
+                "CREATE TABLE orders (id int PRIMARY KEY, product_id int, total int, quantity int)",
+                "CREATE MATERIALIZED VIEW unit_prices AS SELECT id, CASE WHEN quantity > 0 THEN total / quantity"
+                        + " ELSE price END AS unit_price FROM orders LEFT JOIN products USING (product_id)",
+                "INSERT INTO products VALUES (2, 70)",
+                "INSERT INTO orders VALUES (7, 2, 0, 0)");
+        String result = session.query("SELECT unit_price FROM unit_prices WHERE id = 7");
+
+        knownBug.expectFailure("ERROR 22012");
+        assertThat(result).isEqualTo("70");
+    }
+
+    @Test
+    void upperViewIgnoresRowsThatTheLowerViewExcludes() {
+        session.execute(
+                "CREATE TABLE attributes (attribute_id int PRIMARY KEY, kind text)",
+                "CREATE TABLE properties (id int, attribute_id int, value text, PRIMARY KEY (id, attribute_id))",
+                "CREATE MATERIALIZED VIEW numbers AS SELECT id, attribute_id, value::integer AS number"
+                        + " FROM properties JOIN attributes USING (attribute_id) WHERE kind = 'integer'",
+                "CREATE MATERIALIZED VIEW large_numbers AS SELECT id, number FROM numbers WHERE number > 10",
+                "INSERT INTO attributes VALUES (1, 'integer')",
+                "INSERT INTO attributes VALUES (2, 'text')",
+                "INSERT INTO properties VALUES (7, 1, '42')",
+                "INSERT INTO properties VALUES (8, 2, 'red')");
+        assertThat(session.execute("SELECT number FROM numbers")).isEqualTo("42");
+        String result = session.query("SELECT number FROM large_numbers WHERE id = 7");
+
+        knownBug.expectFailure("ERROR 22P02");
+        assertThat(result).isEqualTo("42");
+    }
+
+    @Test
+    void auditAcceptsEitherSpellingOfEqualNumerics() {
+        session.execute(
+                "CREATE TABLE offers (product_id int, seller_id int, price numeric, PRIMARY KEY (product_id, seller_id))",
+                "INSERT INTO offers VALUES (1, 1, 9.5), (1, 2, 9.50)",
+                "CREATE MATERIALIZED VIEW labels AS"
+                        + " SELECT product_id, min(price) || ' to ' || max(price) AS label FROM offers GROUP BY 1");
+        String isEqual = session.execute("SELECT lockstep.verify('labels') ->> 'mismatch_count' = '0'");
+
+        knownBug.expectFailure("but was: \"f\"");
+        assertThat(isEqual).isEqualTo("t");
+    }
+}
