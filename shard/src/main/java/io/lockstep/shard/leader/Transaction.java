@@ -41,6 +41,9 @@ final class Transaction {
     long startNanos;
     long reservedBytes;
 
+    /** What this transaction adds to {@link LeaderServices#smallTransactionBytes}. */
+    long smallReservedBytes;
+
     Transaction(LockId.Rows id, WriteSet writeSet) {
         this.id = id;
 
@@ -73,11 +76,16 @@ final class Transaction {
         }
     }
 
+    /** Compares the definitions, because each plan has its own copy of them, and a statement with literals its own plan. */
+    private boolean hasUsedSchema(PlanSchema schema) {
+        return usedSchemas.stream().anyMatch(used -> used.tables().equals(schema.tables()));
+    }
+
     /** Ends the running step, which has executed {@code plans}. */
     void becomeIdle(List<CompiledPlan> plans) {
         for (CompiledPlan plan : plans) {
             usedTables = usedTables.union(plan.lockedTables());
-            if (!usedSchemas.contains(plan.schema())) {
+            if (!hasUsedSchema(plan.schema())) {
                 usedSchemas.add(plan.schema());
             }
         }
