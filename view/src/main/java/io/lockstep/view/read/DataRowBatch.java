@@ -1,6 +1,8 @@
 package io.lockstep.view.read;
 
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.type.AsciiWriter;
 import io.lockstep.sql.type.DateTimes;
 import io.lockstep.sql.type.TypeKind;
@@ -26,6 +28,10 @@ final class DataRowBatch {
     private static final int MAX_FIXED_BYTES = LENGTH_BYTES + AsciiWriter.MAX_LENGTH;
     private static final int SHORT_PAYLOAD_BYTES = 2 * Long.BYTES;
     private static final int MAX_IDLE_STRIDE = 128 << 10;
+
+    /** Callers batch rows by their stored size, but the text of a numeric can be thousands of times as long. */
+    private static final int MAX_BATCH_BYTES = 48 << 20;
+
     private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -120,6 +126,11 @@ final class DataRowBatch {
             size += ends[row] - start;
         }
         output.setSize(size);
+        trimBuffers();
+    }
+
+    /** Frees the buffers if wide messages have grown them. */
+    void trimBuffers() {
         if (stride > MAX_IDLE_STRIDE) {
             stride = 0;
             messages = new byte[0];
@@ -287,6 +298,13 @@ final class DataRowBatch {
         int requiredStride = messageEnds[row] - row * stride + length + columnCount * MAX_FIXED_BYTES;
         if (requiredStride > stride) {
             int grownStride = requiredStride + Math.min(requiredStride / 2, MAX_IDLE_STRIDE);
+            if (rowCount > 1 && (long) rowCount * grownStride > MAX_BATCH_BYTES) {
+                trimBuffers();
+                throw new SqlException(
+                        SqlState.OUT_OF_MEMORY,
+                        "out of memory: the text of " + rowCount + " rows of the result exceeds " + MAX_BATCH_BYTES
+                                + " bytes");
+            }
             byte[] grown = new byte[Math.multiplyExact(rowCount, grownStride)];
             for (int moved = 0; moved < rowCount; moved++) {
                 System.arraycopy(

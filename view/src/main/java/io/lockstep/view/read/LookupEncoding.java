@@ -88,6 +88,7 @@ final class LookupEncoding {
             }
             keys.setValue(key, start, access.getSize(), cut);
         }
+        messages.trimBuffers();
     }
 
     private boolean satisfiesInnerJoins(LookupBatch keys, int key, int absentOffset) {

@@ -163,7 +163,8 @@ final class LookupJoiner {
             }
             return true;
         }
-        if (keys.getFoundBytes() > MAX_ENCODED_ROW_BYTES * keys.getKeyCount()
+        if ((long) keys.getFoundBytes() * Math.max(1, program.maxFieldCopies)
+                        > (long) MAX_ENCODED_ROW_BYTES * keys.getKeyCount()
                 || (mayOverflow && hasOverflowRow(program, probe, keys))) {
             isEncoded[probe.lookupIndex()] = false;
             hasAllValues = false;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.view.Page;
@@ -19,6 +20,8 @@ import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.PackedRows;
 import io.lockstep.storage.RowCodec;
+import java.lang.management.ManagementFactory;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +74,24 @@ class BoundedWorkTest {
         assertThat(readOnLoop(new ReadShape(0, List.of(1), new RowEncoding.StoredRows()), 1))
                 .isNull();
         assertThat(loopReader.getRequiredMemoryBytes()).isBetween(3L * rowBytes, 4L * rowBytes);
+    }
+
+    @Test
+    void repeatedLookupColumnDoesNotWidenEveryRow() {
+        int columnCount = 200;
+        for (long key = 0; key < 32; key++) {
+            changeRow(1, ChangeFormat.FIRST_LOOKUP_CHANNEL, key, 1, "x".repeat(key == 0 ? 8000 : 1));
+            changeRow(1, ChangeFormat.SPINE_CHANNEL, key, 1, key);
+        }
+        var shape = new ReadShape(
+                0,
+                Collections.nCopies(columnCount, 1),
+                new RowEncoding.DataRows(Collections.nCopies(columnCount, false), "UTC"));
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long previousBytes = threads.getCurrentThreadAllocatedBytes();
+        byte[] messages = requireNonNull(replica.read(shape, ReadRequest.ofPartition(0, 1)));
+        assertThat(threads.getCurrentThreadAllocatedBytes() - previousBytes).isLessThan(32L * messages.length);
+        assertThat(messages.length).isEqualTo(32 * 7 + columnCount * (32 * 4 + 8000 + 31));
     }
 
     @Test
