@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +53,24 @@ class InteractiveTransactionTest {
         transaction.rollbackTo(savepoint);
         assertThat(commit().committed()).isTrue();
         assertThat(cluster.query(1, SELECT)).containsExactly("[1]");
+    }
+
+    @Test
+    void manySmallTransactionsCannotExceedTheirPool() {
+        cluster.applyDdl("CREATE TABLE documents (id bigint PRIMARY KEY, body text)");
+        long acceptedCount = LongStream.iterate(2, id -> id + 1)
+                .filter(id -> ShardCluster.getShardId(id) == 0)
+                .limit(4000)
+                .mapToObj(id -> cluster.<ShardResult>await(callback -> cluster.client
+                        .begin(List.of(KeyCodec.encodeValue(id)), _ -> true)
+                        .execute(
+                                List.of(cluster.prepare("INSERT INTO documents VALUES ($1, repeat('x', 7000))", id)),
+                                OPTIONS,
+                                callback)))
+                .takeWhile(result ->
+                        result.error() == null || !result.error().sqlState().equals("53000"))
+                .count();
+        assertThat(acceptedCount * 7000).isBetween(18L << 20, 24L << 20);
     }
 
     @Test

@@ -79,9 +79,9 @@ final class ActiveRequest {
         if (!takesLocks()) {
             allowDuplicate();
         } else if (isKeptForRetry(result.statements())) {
-            slot.result = result;
+            client.finishRequest(slot, result);
         } else {
-            slot.result = createLostResult(result.shardId(), result.index(), result.committed());
+            client.finishRequest(slot, createLostResult(result.shardId(), result.index(), result.committed()));
         }
     }
 }

@@ -3,7 +3,9 @@ package io.lockstep.shard.leader;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.Address;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class ClientRequests {
     /** One request. Changing it has no effect once it has left the list. */
     static final class Slot {
+        final ClientRequests client;
         private final long sequence;
         private @Nullable Slot previous;
         private @Nullable Slot next;
@@ -19,7 +22,11 @@ final class ClientRequests {
         @Nullable
         ShardResult result;
 
-        private Slot(long sequence) {
+        /** The key of this slot in {@link RetainedResults}. */
+        long retentionId;
+
+        private Slot(ClientRequests client, long sequence) {
+            this.client = client;
             this.sequence = sequence;
         }
     }
@@ -27,10 +34,19 @@ final class ClientRequests {
     @Nullable
     Address address;
 
+    private final RetainedResults retainedResults;
+
+    /** A sparse bit set of the answered requests whose results were evicted, by {@code sequence / Long.SIZE}. */
+    private final NavigableMap<Long, Long> evictedSequenceWords = new TreeMap<>();
+
     private @Nullable Slot first;
     private @Nullable Slot last;
     private @Nullable Slot searchStart;
     private long lowestPendingSequence;
+
+    ClientRequests(RetainedResults retainedResults) {
+        this.retainedResults = retainedResults;
+    }
 
     /** Marks {@code request} as running, or returns null if it is a duplicate. */
     @Nullable
@@ -39,14 +55,17 @@ final class ClientRequests {
         while (first != null && first.sequence < lowestPendingSequence) {
             removeSlot(first);
         }
-        if (request.sequence() < lowestPendingSequence) {
+        if (!evictedSequenceWords.isEmpty()) {
+            evictedSequenceWords.headMap(lowestPendingSequence / Long.SIZE).clear();
+        }
+        if (request.sequence() < lowestPendingSequence || isResultEvicted(request.sequence())) {
             return null;
         }
         Slot previous = findFloor(request.sequence());
         if (previous != null && previous.sequence == request.sequence()) {
             return null;
         }
-        Slot slot = new Slot(request.sequence());
+        Slot slot = new Slot(this, request.sequence());
         linkSlots(slot, previous == null ? first : previous.next);
         linkSlots(previous, slot);
         return slot;
@@ -58,9 +77,30 @@ final class ClientRequests {
         return slot != null && slot.sequence == sequence ? slot.result : null;
     }
 
+    void finishRequest(Slot slot, ShardResult result) {
+        if (isLinked(slot)) {
+            retainedResults.removeSlot(slot);
+            slot.result = result;
+            retainedResults.addSlot(slot);
+        }
+    }
+
+    /** Frees the result of {@code slot}. A duplicate of its request still does not run. */
+    void evictResult(Slot slot) {
+        removeSlot(slot);
+        evictedSequenceWords.merge(slot.sequence / Long.SIZE, toBitMask(slot.sequence), (word, mask) -> word | mask);
+    }
+
+    boolean isResultEvicted(long sequence) {
+        return !evictedSequenceWords.isEmpty()
+                && sequence >= lowestPendingSequence
+                && (evictedSequenceWords.getOrDefault(sequence / Long.SIZE, 0L) & toBitMask(sequence)) != 0;
+    }
+
     /** Lets a duplicate of the request run. */
     void removeSlot(Slot slot) {
-        if (slot.previous != null || slot.equals(first)) {
+        if (isLinked(slot)) {
+            retainedResults.removeSlot(slot);
             linkSlots(slot.previous, slot.next);
             slot.previous = null;
             slot.next = null;
@@ -76,6 +116,14 @@ final class ClientRequests {
 
     boolean hasRunningRequest() {
         return streamRunningRequests().findAny().isPresent();
+    }
+
+    private static long toBitMask(long sequence) {
+        return 1L << (sequence % Long.SIZE);
+    }
+
+    private boolean isLinked(Slot slot) {
+        return slot.previous != null || slot.equals(first);
     }
 
     private Stream<Slot> streamRunningRequests() {

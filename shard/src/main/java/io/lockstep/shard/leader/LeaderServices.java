@@ -22,6 +22,7 @@ import java.util.random.RandomGenerator;
 public final class LeaderServices {
     private static final long MIN_PLAN_CACHE_BYTES = 1 << 20;
     private static final long MAX_PLAN_CACHE_BYTES = 64 << 20;
+    private static final long MIN_RETAINED_RESULT_BYTES = 1 << 20;
     private static final int MAX_OFF_LOOP_REQUESTS = 4096;
     private static final int MAX_SPARE_COUNT = 16;
 
@@ -35,6 +36,7 @@ public final class LeaderServices {
     final MemoryPool openTransactions;
     final ReadBudget readBudget;
     final PlanCache plans;
+    final RetainedResults retainedResults;
     final ReferenceChecker references;
     final Counter commitCounter;
     final Counter overloadCounter;
@@ -53,13 +55,16 @@ public final class LeaderServices {
     int offLoopRequestCount;
     long activeRequestBytes;
 
+    /** What the small open transactions of this lane hold in {@link #openTransactions}. */
+    long smallTransactionBytes;
+
     private final ReplicationHost replication;
     private final long memoryBytes;
     private final RandomGenerator secretRandom;
     private final List<Execution> spareExecutions = new ArrayList<>();
     private final List<WriteSet> spareWriteSets = new ArrayList<>();
 
-    /** Active requests get a third of {@code memoryBytes}. The key filter and the caches of rows, references and {@link KnownRows} each get a sixth. */
+    /** Active requests get a third of {@code memoryBytes}. The key filter and the caches of rows, references, results and {@link KnownRows} each get a sixth. */
     public LeaderServices(
             NodeRuntime runtime,
             Endpoint endpoint,
@@ -79,6 +84,7 @@ public final class LeaderServices {
         this.replication = replication;
         this.memoryBytes = memoryBytes;
         this.plans = new PlanCache(Math.clamp(memoryBytes / 6, MIN_PLAN_CACHE_BYTES, MAX_PLAN_CACHE_BYTES));
+        this.retainedResults = new RetainedResults(Math.max(memoryBytes / 6, MIN_RETAINED_RESULT_BYTES));
         this.rowCache = new ByteCache(memoryBytes / 6);
         this.keyFilter = new KeyFilter(memoryBytes / 6);
         this.readBudget = new ReadBudget(loop);
@@ -127,6 +133,11 @@ public final class LeaderServices {
     /** Returns the limit for one write set with its results. Alone, it may exceed the pool. */
     long getMaxWriteSetHeapBytes() {
         return writeSets.getCapacityBytes() * 9 / 4;
+    }
+
+    /** Returns whether small transactions may hold {@code growthBytes} more although their pool is full. */
+    boolean hasSmallTransactionAllowance(long growthBytes) {
+        return smallTransactionBytes + growthBytes <= memoryBytes / 3;
     }
 
     /** Large requests get half of the admission limit, so that a bulk load cannot exclude transactions. */

@@ -34,14 +34,14 @@ public final class ResponseCache {
         return completeAfterIndex;
     }
 
-    ClientRequests getClient(long clientId, LongSupplier lastIndex) {
+    ClientRequests getClient(long clientId, RetainedResults retainedResults, LongSupplier lastIndex) {
         ClientRequests client = clients.getAndMoveToLast(clientId);
         if (client == null) {
             if (clients.size() >= MAX_CLIENT_COUNT) {
                 evictOldestIdleClient();
                 completeAfterIndex = lastIndex.getAsLong();
             }
-            client = new ClientRequests();
+            client = new ClientRequests(retainedResults);
             clients.put(clientId, client);
         }
         return client;

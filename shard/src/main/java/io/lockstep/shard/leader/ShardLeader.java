@@ -53,11 +53,15 @@ public final class ShardLeader {
 
     public void onRequest(Address sender, Request message) {
         ClientRequests client = responses.getClient(
-                message.clientId(), () -> group.lastPosition().index());
+                message.clientId(),
+                services.retainedResults,
+                () -> group.lastPosition().index());
         client.address = sender;
         ClientRequests.Slot slot = client.startRequest(message);
         if (slot == null) {
-            ShardResult result = client.findResult(message.sequence());
+            ShardResult result = client.isResultEvicted(message.sequence())
+                    ? recoverEvictedResult(message)
+                    : client.findResult(message.sequence());
             if (result != null) {
                 services.responses.send(sender, term, message.sequence(), result);
             }
@@ -116,34 +120,40 @@ public final class ShardLeader {
 
     /** Answers a request that an earlier leader has, or may have, committed. */
     private boolean answerFromHistory(ActiveRequest request) {
-        Request message = request.message;
-        if (message.knownIndex() >= responses.completeAfterIndex()
-                || !(message.operation() instanceof Operation.Execute execute)
-                || execute.mode() != Operation.Mode.COMMIT) {
-            return false;
+        ShardResult result =
+                request.message.knownIndex() >= responses.completeAfterIndex() ? null : findInHistory(request.message);
+        if (result != null) {
+            respond(request, result);
+        }
+        return result != null;
+    }
+
+    private ShardResult recoverEvictedResult(Request message) {
+        ShardResult result = findInHistory(message);
+        return result != null ? result : ActiveRequest.createLostResult(state.shardId(), 0, false);
+    }
+
+    /** Returns the answer to {@code message}, or null if no applied entry has committed it. */
+    private @Nullable ShardResult findInHistory(Request message) {
+        if (!(message.operation() instanceof Operation.Execute execute) || execute.mode() != Operation.Mode.COMMIT) {
+            return null;
         }
         int shardId = state.shardId();
         RequestHistory.Outcome outcome = state.history().find(message.clientId(), message.sequence());
         if (outcome != null) {
             List<StatementResult> results = outcome.decodeResults();
-            respond(
-                    request,
-                    results == null
-                            ? ActiveRequest.createLostResult(shardId, outcome.index(), true)
-                            : new ShardResult(shardId, outcome.index(), true, results, null));
-            return true;
+            return results == null
+                    ? ActiveRequest.createLostResult(shardId, outcome.index(), true)
+                    : new ShardResult(shardId, outcome.index(), true, results, null);
         }
         if (message.knownIndex() < state.history().forgottenThroughIndex()) {
-            respond(
-                    request,
-                    ShardResult.ofError(
-                            shardId,
-                            new SqlError(
-                                    SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-                                    "shard " + shardId + " no longer knows whether the transaction committed")));
-            return true;
+            return ShardResult.ofError(
+                    shardId,
+                    new SqlError(
+                            SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                            "shard " + shardId + " no longer knows whether the transaction committed"));
         }
-        return false;
+        return null;
     }
 
     private boolean admit(ActiveRequest request) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class TransactionManager {
     private static final int SMALL_TRANSACTION_BYTES = 8 << 10;
 
+    /** The objects of a transaction, its empty write set and its locks. */
+    private static final int TRANSACTION_OVERHEAD_BYTES = 1 << 10;
+
     // A tick is half a second.
     private static final int CONTENDED_LEASE_TICKS = 20;
     private static final int LEASE_TICKS = 60;
@@ -192,11 +195,11 @@ final class TransactionManager {
     /** Accounts for the write set of a transaction that stays open, or returns false if the node cannot hold it. */
     boolean reserveMemory(Transaction transaction) {
         MemoryPool pool = services.openTransactions;
-        long byteCount = transaction.writeSet.estimateHeapBytes();
+        long byteCount = TRANSACTION_OVERHEAD_BYTES + transaction.writeSet.estimateHeapBytes();
         long growthBytes = byteCount - transaction.reservedBytes;
         long otherBytes = pool.getReservedBytes() - transaction.reservedBytes;
         // A transaction of the largest size may exceed the pool, and small ones must not prevent that.
-        boolean hasCapacity = transaction.writeSet.sizeBytes() <= SMALL_TRANSACTION_BYTES
+        boolean hasCapacity = (isSmall(transaction) && services.hasSmallTransactionAllowance(growthBytes))
                 || growthBytes <= 0
                 || ((growthBytes <= pool.getAvailableBytes() || otherBytes <= pool.getCapacityBytes() / 8)
                         && pool.fitsReserve(growthBytes));
@@ -206,7 +209,14 @@ final class TransactionManager {
         return hasCapacity;
     }
 
+    private static boolean isSmall(Transaction transaction) {
+        return transaction.writeSet.sizeBytes() <= SMALL_TRANSACTION_BYTES;
+    }
+
     private void setReservedBytes(Transaction transaction, long byteCount) {
+        long smallBytes = isSmall(transaction) ? byteCount : 0;
+        services.smallTransactionBytes += smallBytes - transaction.smallReservedBytes;
+        transaction.smallReservedBytes = smallBytes;
         if (byteCount > transaction.reservedBytes) {
             services.openTransactions.forceReserve(byteCount - transaction.reservedBytes);
         } else if (byteCount < transaction.reservedBytes) {
