@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a server stores instead of a password (RFC 5802), with the text format of PostgreSQL's {@code pg_authid}. */
 public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {
+    /** The limit for input from clients. SASLprep cannot be interrupted, expands text 18 times and takes quadratic time at worst. */
+    public static final int MAX_PASSWORD_LENGTH = 1024;
+
     static final String MECHANISM_NAME = "SCRAM-SHA-256";
     static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
 

@@ -44,6 +44,11 @@ public final class SessionMemory {
         return pool.getReservedBytes() + byteCount > pool.getCapacityBytes() / 2;
     }
 
+    /** Returns whether data that could not be refused has taken the pool far beyond its capacity, and this session has a part in it. */
+    boolean isOvercommitted() {
+        return reservation.getReservedBytes() > 0 && pool.getReservedBytes() > pool.getCapacityBytes() / 2 * 3;
+    }
+
     /** Reserves {@code byteCount}, or throws 53200. */
     public void reserve(long byteCount, String purpose) {
         if (!tryReserve(byteCount)) {
@@ -114,8 +119,16 @@ public final class SessionMemory {
             sizeBytes = newSizeBytes;
         }
 
+        /** Sets the size of data that cannot be refused, even beyond the pool's capacity. */
+        public void forceResize(long newSizeBytes) {
+            if (newSizeBytes != sizeBytes) {
+                forceReserve(newSizeBytes - sizeBytes);
+                sizeBytes = newSizeBytes;
+            }
+        }
+
         public void release() {
-            resize(0);
+            forceResize(0);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.lockstep.gateway.session;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import io.lockstep.pgwire.BackendMessages;
@@ -20,6 +21,7 @@ public final class SequenceValues {
     static final String PARAMETER_NAME = "lockstep.sequence_values";
 
     private static final int MAX_TEXT_LENGTH = 1 << 20;
+    private static final int ENTRY_BYTES = 80;
 
     private final SequencedMap<Integer, Long> valuesById = new LinkedHashMap<>();
     private boolean hasUnreportedChange;
@@ -44,6 +46,13 @@ public final class SequenceValues {
 
     String encode() {
         return Joiner.on(',').withKeyValueSeparator('=').join(valuesById);
+    }
+
+    /** Returns the heap that {@link #replaceAll} keeps for {@code text}. */
+    static long estimateBytes(String text) {
+        return text.length() > MAX_TEXT_LENGTH
+                ? 0
+                : (long) ENTRY_BYTES * CharMatcher.is('=').countIn(text);
     }
 
     void replaceAll(String text) {

@@ -8,6 +8,7 @@ import io.lockstep.gateway.settings.Settings;
 import io.lockstep.gateway.settings.StartupOptions;
 import io.lockstep.gateway.token.Token;
 import io.lockstep.pgwire.BackendMessages;
+import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -30,11 +31,20 @@ public final class SessionParameters {
     private static final String READ_POSITIONS = "lockstep.read_positions";
 
     /** The values in effect, and those that remain after a commit discards SET LOCAL. */
-    record State(Settings current, Settings afterCommit) {}
+    record State(Settings current, Settings afterCommit) {
+        long estimateBytesBeyond(State other) {
+            return current.estimateBytesBeyond(other.current)
+                    + Math.min(
+                            afterCommit.estimateBytesBeyond(current),
+                            afterCommit.estimateBytesBeyond(other.afterCommit));
+        }
+    }
 
-    private static final State INITIAL_STATE = new State(Settings.DEFAULTS, Settings.DEFAULTS);
+    static final State INITIAL_STATE = new State(Settings.DEFAULTS, Settings.DEFAULTS);
 
     private final Session session;
+    private final SessionMemory.Allocation settingsMemory;
+    private final SessionMemory.Allocation sequenceMemory;
     private State state = INITIAL_STATE;
     /** The state to restore on rollback, or null if the transaction has changed nothing. */
     private @Nullable State committedState;
@@ -44,6 +54,8 @@ public final class SessionParameters {
 
     SessionParameters(Session session) {
         this.session = session;
+        this.settingsMemory = session.connection().memory().createAllocation("settings");
+        this.sequenceMemory = session.connection().memory().createAllocation("sequence values");
     }
 
     /** Applies the start-up packet, whose values are the ones that RESET restores. */
@@ -59,8 +71,11 @@ public final class SessionParameters {
         switch (Ascii.toLowerCase(name)) {
             case TokenReporter.PARAMETER_NAME -> session.token().merge(Objects.requireNonNullElse(value, ""), false);
             case "lockstep.session" -> session.token().merge(Objects.requireNonNullElse(value, ""), true);
-            case SequenceValues.PARAMETER_NAME ->
-                session.sequenceValues().replaceAll(Objects.requireNonNullElse(value, ""));
+            case SequenceValues.PARAMETER_NAME -> {
+                String text = Objects.requireNonNullElse(value, "");
+                sequenceMemory.resize(SequenceValues.estimateBytes(text));
+                session.sequenceValues().replaceAll(text);
+            }
             case "transaction_isolation" ->
                 session.transaction()
                         .isolation()
@@ -81,9 +96,11 @@ public final class SessionParameters {
                 throw Setting.createReadOnlyError(name);
             default -> {
                 String newValue = value != null ? value : Objects.requireNonNullElse(resetValues.find(name), "");
-                update(new State(
+                State changed = new State(
                         state.current.with(name, newValue),
-                        isLocal ? state.afterCommit : state.afterCommit.with(name, newValue)));
+                        isLocal ? state.afterCommit : state.afterCommit.with(name, newValue));
+                settingsMemory.resize(estimateBytes(changed));
+                update(changed);
             }
         }
     }
@@ -176,13 +193,21 @@ public final class SessionParameters {
             committedState = state;
         }
         state = newState;
+        settingsMemory.forceResize(estimateBytes(state));
     }
 
     void finishTransaction(boolean isCommitted) {
         if (committedState != null) {
             state = isCommitted ? new State(state.afterCommit, state.afterCommit) : committedState;
             committedState = null;
+            settingsMemory.forceResize(estimateBytes(state));
         }
+    }
+
+    /** Returns the size of {@code newState} together with the state that a rollback would restore. */
+    private long estimateBytes(State newState) {
+        State restored = Objects.requireNonNullElse(committedState, state);
+        return restored.estimateBytesBeyond(INITIAL_STATE) + newState.estimateBytesBeyond(restored);
     }
 
     static Isolation parseIsolation(String value) {

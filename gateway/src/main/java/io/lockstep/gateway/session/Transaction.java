@@ -33,12 +33,14 @@ public final class Transaction implements TransactionContext {
 
     private final Session session;
     private final TransactionIsolation isolation;
+    private final SavepointMemory savepointMemory;
     private Runnable finishListener = () -> {};
     private boolean isContinuedByQuery;
 
     Transaction(Session session) {
         this.session = session;
         this.isolation = new TransactionIsolation(session, this);
+        this.savepointMemory = new SavepointMemory(session.connection().memory());
     }
 
     public TransactionIsolation isolation() {
@@ -184,6 +186,16 @@ public final class Transaction implements TransactionContext {
     @Override
     public void releaseResultMemory(long byteCount) {
         session.connection().memory().release(byteCount);
+    }
+
+    @Override
+    public void reserveSavepointMemory(String name, int lockedKeyCount) {
+        savepointMemory.addSavepoint(name, lockedKeyCount, session.parameters().state());
+    }
+
+    @Override
+    public void releaseSavepointMemory(int remainingSavepointCount) {
+        savepointMemory.retainSavepoints(remainingSavepointCount);
     }
 
     @Override

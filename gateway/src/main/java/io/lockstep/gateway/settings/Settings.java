@@ -6,9 +6,11 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.type.Values;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ public final class Settings {
 
     private static final int MAX_OVERRIDE_COUNT = 128;
     private static final int MAX_VALUE_LENGTH = 8192;
+    private static final int MAX_NAME_LENGTH = 1024;
+    private static final int INSTANCE_BYTES = 160;
+    private static final int ENTRY_BYTES = 40;
 
     private final ImmutableMap<String, String> overrides;
     private final ZoneId timeZone;
@@ -55,6 +60,11 @@ public final class Settings {
 
     /** Returns a copy with one parameter changed. Applications may define parameters under their own prefix. */
     public Settings with(String name, String value) {
+        if (name.length() > MAX_NAME_LENGTH) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a parameter name of " + name.length() + " characters exceeds the limit of " + MAX_NAME_LENGTH);
+        }
         Setting setting = Setting.findByName(name);
         String key = setting == null ? Ascii.toLowerCase(name) : setting.parameterName();
         if (setting == null && (!key.contains(".") || key.startsWith("lockstep."))) {
@@ -71,6 +81,23 @@ public final class Settings {
                 .putAll(overrides)
                 .put(key, setting == null ? value : setting.normalize(value))
                 .buildKeepingLast());
+    }
+
+    /** Returns the heap that this assignment needs in addition to {@code other}, with which it may share values. */
+    @SuppressWarnings("ReferenceEquality") // An equal copy of a value takes memory of its own.
+    public long estimateBytesBeyond(Settings other) {
+        if (this == other) {
+            return 0;
+        }
+        long byteCount = INSTANCE_BYTES + (long) ENTRY_BYTES * overrides.size();
+        for (Map.Entry<String, String> entry : overrides.entrySet()) {
+            if (entry.getValue() != other.overrides.get(entry.getKey())) {
+                byteCount += Values.estimateValueBytes(entry.getValue());
+            }
+            // A repeated assignment may replace the name by a copy.
+            byteCount += (long) Character.BYTES * entry.getKey().length();
+        }
+        return byteCount;
     }
 
     public static SqlException createUnrecognizedError(String name) {

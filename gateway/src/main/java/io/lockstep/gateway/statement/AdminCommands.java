@@ -60,6 +60,12 @@ final class AdminCommands {
         if (password == null ? user.isNew() : password.isEmpty()) {
             throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "user \"" + user.name() + "\" needs a password");
         }
+        if (password != null && password.length() > ScramVerifier.MAX_PASSWORD_LENGTH) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a password of " + password.length() + " characters exceeds the limit of "
+                            + ScramVerifier.MAX_PASSWORD_LENGTH);
+        }
         String verifier = password == null || ScramVerifier.tryDecode(password) != null
                 ? password
                 : ScramVerifier.fromPassword(password, session.lane().runtime().secretRandom())

@@ -16,6 +16,11 @@ final class SavepointStack {
     record Savepoint(String name, int[] statementCounts, Runnable restoreSession) {}
 
     private final List<Savepoint> savepoints = new ArrayList<>(0);
+    private final TransactionContext context;
+
+    SavepointStack(TransactionContext context) {
+        this.context = context;
+    }
 
     /** Throws 54000 if a transaction with {@code lockedKeyCount} keys cannot have another savepoint. */
     void checkCapacity(int lockedKeyCount) {
@@ -27,26 +32,34 @@ final class SavepointStack {
     }
 
     void push(Savepoint savepoint) {
+        context.reserveSavepointMemory(savepoint.name(), savepoint.statementCounts().length);
         savepoints.add(savepoint);
     }
 
     /** Removes the savepoint {@code name} and all newer ones. */
     void release(String name) {
-        savepoints.subList(findIndex(name), savepoints.size()).clear();
+        retainSavepoints(findIndex(name));
     }
 
     /** Removes the savepoints that are newer than {@code name}, and returns the savepoint {@code name}. */
     Savepoint truncateAfter(String name) {
-        savepoints.subList(findIndex(name) + 1, savepoints.size()).clear();
+        retainSavepoints(findIndex(name) + 1);
         return savepoints.getLast();
     }
 
     void clear() {
-        savepoints.clear();
+        retainSavepoints(0);
     }
 
     boolean isEmpty() {
         return savepoints.isEmpty();
+    }
+
+    private void retainSavepoints(int savepointCount) {
+        if (savepointCount < savepoints.size()) {
+            savepoints.subList(savepointCount, savepoints.size()).clear();
+            context.releaseSavepointMemory(savepointCount);
+        }
     }
 
     private int findIndex(String name) {

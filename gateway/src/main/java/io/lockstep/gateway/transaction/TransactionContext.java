@@ -46,6 +46,11 @@ public interface TransactionContext {
 
     void releaseResultMemory(long byteCount);
 
+    /** Counts a new savepoint. Throws 53200 if it does not fit. */
+    void reserveSavepointMemory(String name, int lockedKeyCount);
+
+    void releaseSavepointMemory(int remainingSavepointCount);
+
     void sendWarning(String sqlState, String message);
 
     /** Releases what the session holds for the transaction that has just ended. Never fails. */

@@ -25,7 +25,7 @@ public final class TransactionCoordinator {
     private final EventLoop loop;
     private final GatewayMetrics.OperationMeter commitMeter;
     private final SchemaParticipant schema;
-    private final SavepointStack savepoints = new SavepointStack();
+    private final SavepointStack savepoints;
     private RowParticipant rows;
     private TransactionState state = TransactionState.IDLE;
     private boolean hasCommittedRows;
@@ -39,6 +39,7 @@ public final class TransactionCoordinator {
             WritePacer pacer,
             GatewayMetrics.OperationMeter commitMeter) {
         this.context = context;
+        this.savepoints = new SavepointStack(context);
         this.schema = schema;
         this.loop = loop;
         this.commitMeter = commitMeter;
