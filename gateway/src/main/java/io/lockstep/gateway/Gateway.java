@@ -100,7 +100,8 @@ public final class Gateway {
             backend = new LaneBackend(
                     createLane(index),
                     clients,
-                    new BufferPool(resources.memory().sessions()),
+                    new BufferPool(
+                            resources.memory().sessions(), resources.memory().socketOutput()),
                     new StatementCache(computeStatementCacheBytes()));
             backends[index] = backend;
         }

@@ -13,14 +13,16 @@ public final class BufferPool {
 
     private final ArrayDeque<ByteWriter> buffers = new ArrayDeque<>();
     private final MemoryPool sessionMemory;
+    private final QueuedOutput queuedOutput;
     private final StringCache strings = new StringCache();
     private long pooledBytes;
 
     /** Passes from one connection to the next, so it has already grown and is in the CPU cache. */
     private @Nullable ByteWriter spareOutput;
 
-    /** Creates a pool. The loops of a node share {@code sessionMemory}. */
-    public BufferPool(MemoryPool sessionMemory) {
+    /** Creates a pool. The loops of a node share {@code sessionMemory} and {@code socketOutput}. */
+    public BufferPool(MemoryPool sessionMemory, MemoryPool socketOutput) {
+        this.queuedOutput = new QueuedOutput(socketOutput);
         this.sessionMemory = sessionMemory;
     }
 
@@ -63,6 +65,10 @@ public final class BufferPool {
 
     SessionMemory createSessionMemory() {
         return new SessionMemory(sessionMemory);
+    }
+
+    QueuedOutput getQueuedOutput() {
+        return queuedOutput;
     }
 
     StringCache strings() {

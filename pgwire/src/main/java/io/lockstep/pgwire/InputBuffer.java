@@ -18,9 +18,14 @@ final class InputBuffer {
 
     private static final int MAX_SHORT_BYTES = 4096;
     private static final int MAX_SHORT_REQUEST_COUNT = 2;
+    private static final int MAX_CAPACITY_PER_BYTE = 8;
 
     private final BufferPool pool;
     private final SessionMemory memory;
+
+    /** The buffer between two turns, unless {@link #reservedBytes} counts it. */
+    private final SessionMemory.Allocation remainderMemory;
+
     private @Nullable ByteWriter buffer;
     private int position;
     private int reservedBytes;
@@ -32,6 +37,7 @@ final class InputBuffer {
 
     InputBuffer(BufferPool pool, SessionMemory memory) {
         this.memory = memory;
+        this.remainderMemory = memory.createAllocation("unprocessed messages");
         this.pool = pool;
     }
 
@@ -146,12 +152,24 @@ final class InputBuffer {
                 : length;
     }
 
-    void releaseIfEmpty() {
-        if (buffer != null && size() == 0) {
-            pool.release(buffer);
-            buffer = null;
+    /** Frees the buffer, or counts it while it has unprocessed input. Returns false if the node cannot hold that input. */
+    boolean tryRetainRemainder() {
+        if (buffer == null) {
+            return true;
+        }
+        int size = size();
+        if (size == 0 || buffer.array().length > Math.max(MAX_SHORT_BYTES, MAX_CAPACITY_PER_BYTE * size)) {
+            ByteWriter oversized = buffer;
+            buffer = size == 0 ? null : new ByteWriter(size);
+            if (buffer != null) {
+                buffer.writeBytes(oversized.array(), position, size);
+            }
+            pool.release(oversized);
             position = 0;
         }
+        long remainderBytes = buffer == null || hasReservation() ? 0 : buffer.array().length;
+        remainderMemory.forceResize(remainderBytes);
+        return remainderBytes <= MAX_SHORT_BYTES || !memory.isOvercommitted();
     }
 
     boolean hasReservation() {

@@ -21,6 +21,7 @@ public final class OutputBuffer {
     private final Connection connection;
     private final BufferPool pool;
     private final SessionMemory memory;
+    private final SessionMemory.Allocation unflushedMemory;
 
     /** Output that goes to the socket in parts. The connection is not writable while this has any. */
     private final ArrayDeque<ByteBuffer> backlog = new ArrayDeque<>(0);
@@ -39,6 +40,7 @@ public final class OutputBuffer {
         this.connection = connection;
         this.pool = pool;
         this.memory = memory;
+        this.unflushedMemory = memory.createAllocation("unflushed output");
     }
 
     /** Returns the destination of the next message. It is valid only until control returns to the event loop. */
@@ -105,9 +107,17 @@ public final class OutputBuffer {
     }
 
     void flush() {
-        ByteWriter flushed = buffer;
-        int length = flushableBytes;
-        if (flushed == null || (length == 0 && flushed.size() > MAX_SAVED_BYTES)) {
+        if (buffer != null) {
+            // A client may never ask for the rest, and the protocol allows sending it early.
+            boolean sendsAll =
+                    buffer.size() - flushableBytes > MAX_SAVED_BYTES && memory.isScarce(buffer.array().length);
+            sendPrefix(buffer, sendsAll ? buffer.size() : flushableBytes);
+        }
+        unflushedMemory.forceResize(buffer == null ? 0 : buffer.array().length);
+    }
+
+    private void sendPrefix(ByteWriter flushed, int length) {
+        if (length == 0 && flushed.size() > MAX_SAVED_BYTES) {
             return;
         }
         buffer = null;

@@ -41,6 +41,7 @@ public final class PgConnection implements ConnectionHandler {
     private final SessionMemory memory;
     private final InputBuffer input;
     private final OutputBuffer output;
+    private final QueuedOutput queuedOutput;
     private final MessageReader body = new MessageReader();
     private final StringCache strings;
     private final FrontendDecoder decoder;
@@ -72,6 +73,7 @@ public final class PgConnection implements ConnectionHandler {
         this.memory = pool.createSessionMemory();
         this.input = new InputBuffer(pool, memory);
         this.output = new OutputBuffer(connection, pool, memory);
+        this.queuedOutput = pool.getQueuedOutput();
         this.strings = pool.strings();
         this.decoder = new FrontendDecoder(body, strings);
         this.loop = loop;
@@ -139,6 +141,11 @@ public final class PgConnection implements ConnectionHandler {
         } else {
             drainListener = listener;
         }
+    }
+
+    /** Throws 53200 if the node holds too much unread output for a result that has filled one buffer to continue. */
+    public void checkOutputCapacity() {
+        queuedOutput.checkCapacity();
     }
 
     /** Sends CopyInResponse, and passes messages to {@code receiver} until the copy ends or an error is sent. */
@@ -235,6 +242,11 @@ public final class PgConnection implements ConnectionHandler {
     }
 
     @Override
+    public void onQueuedOutputChanged(int addedBytes) {
+        queuedOutput.recordChange(connection, addedBytes);
+    }
+
+    @Override
     public void onClosed() {
         if (isQueued) {
             // A client may close its socket right after its last statement.
@@ -321,7 +333,10 @@ public final class PgConnection implements ConnectionHandler {
             isDispatching = false;
         }
         body.clear();
-        input.releaseIfEmpty();
+        if (!input.tryRetainRemainder() && !isClosed) {
+            terminate(memory.createExhaustedError(input.size(), "unprocessed messages")
+                    .error());
+        }
         finishTurn();
         notifyIfIdle();
         boolean shouldRead = input.size() < MAX_READ_AHEAD_BYTES || !isBlocked();

@@ -2,6 +2,7 @@ package io.lockstep.pgwire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.ongres.scram.client.ScramClient;
@@ -38,6 +39,8 @@ class PgConnectionTest implements Backend {
     private final EventLoop loop = simulation.node(0).start().loop(0);
     private final DispatchQueue queue = new DispatchQueue(loop);
     private final MemoryPool messageMemory = new MemoryPool("messages", 1 << 20);
+    private final MemoryPool socketOutput = new MemoryPool("socket_output", 1000);
+    private final BufferPool buffers = new BufferPool(messageMemory, socketOutput);
     private ScramVerifier verifier;
     private FakeConnection socket;
     private PgConnection server;
@@ -137,6 +140,36 @@ class PgConnectionTest implements Backend {
         first.onClosed();
 
         assertThat(messageMemory.getReservedBytes()).isZero();
+    }
+
+    @Test
+    void unreadOutputRefusesLongResultsAndThenClosesTheMostStalledClient() {
+        logIn();
+        FakeConnection readingSocket = socket;
+        PgConnection reading = server;
+        reading.onQueuedOutputChanged(400);
+        reading.checkOutputCapacity();
+        logIn();
+        server.onQueuedOutputChanged(400);
+        assertThatThrownBy(reading::checkOutputCapacity).hasMessageContaining("socket_output");
+
+        reading.onQueuedOutputChanged(-100);
+        reading.onQueuedOutputChanged(400);
+        assertThat(socket.closed).isTrue();
+        assertThat(readingSocket.closed).isFalse();
+        server.onQueuedOutputChanged(-400);
+        assertThat(socketOutput.getReservedBytes()).isEqualTo(700);
+    }
+
+    @Test
+    void incompleteSmallMessagesAreBounded() {
+        byte[] partialMessage = Arrays.copyOf(new byte[] {'Q', 0, 0x03, 0, 0}, 100_000);
+        for (int index = 0; index < 25; index++) {
+            logIn();
+            send(partialMessage);
+        }
+        assertClosedWith(SqlState.OUT_OF_MEMORY);
+        assertThat(messageMemory.getReservedBytes()).isBetween(1L << 20, 3L << 19);
     }
 
     @Test
@@ -260,7 +293,7 @@ class PgConnectionTest implements Backend {
 
     private void connect() {
         socket = new FakeConnection();
-        server = new PgConnection(socket, loop, queue, new BufferPool(messageMemory), this);
+        server = new PgConnection(socket, loop, queue, buffers, this);
     }
 
     private void logIn() {

@@ -30,4 +30,9 @@ public interface Connection {
 
     /** Closes after sending the earlier writes, as far as the client accepts them. */
     void close();
+
+    /** Closes at once, and frees the queued output. */
+    default void abort() {
+        close();
+    }
 }

@@ -12,5 +12,8 @@ public interface ConnectionHandler {
 
     void onWritable();
 
+    /** Reports that the output which waits for the client has grown or shrunk. It may be called within {@link Connection#write}. */
+    default void onQueuedOutputChanged(int addedBytes) {}
+
     void onClosed();
 }

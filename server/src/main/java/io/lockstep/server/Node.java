@@ -139,7 +139,8 @@ public final class Node {
                         memory.createPool(MemoryPlan.Pool.QUERY_OPERATORS),
                         memory.createPool(MemoryPlan.Pool.QUERY_SCAN_PAGES),
                         memory.createPool(MemoryPlan.Pool.WIDE_ROWS),
-                        memory.createPool(MemoryPlan.Pool.SESSIONS)),
+                        memory.createPool(MemoryPlan.Pool.SESSIONS),
+                        memory.createSocketOutputPool()),
                 config.tuning());
         controller = joined;
     }

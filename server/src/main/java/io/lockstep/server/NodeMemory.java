@@ -26,6 +26,11 @@ final class NodeMemory {
         loop.execute(() -> reserve.startOvercommitTimer(loop));
     }
 
+    /** Returns the pool for direct buffers of client sockets. The JVM limits all direct buffers to the size of the heap. */
+    MemoryPool createSocketOutputPool() {
+        return new MemoryPool("socket_output", shares.heapBytes() / 4).registerMetrics(metrics);
+    }
+
     MemoryPool createPool(MemoryPlan.Pool pool) {
         String name = pool.name().toLowerCase(Locale.ROOT);
         long capacityBytes = shares.getCapacityBytes(pool);

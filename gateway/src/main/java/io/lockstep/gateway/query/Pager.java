@@ -39,17 +39,23 @@ final class Pager {
         if (firstPage != null) {
             addPage(firstPage);
         }
-        return Futures.repeatWhile(
-                        () -> nextRequest != null,
-                        () -> session.drainOutputIfFull()
-                                .thenCompose(_ -> awaitTurn())
-                                .thenCompose(_ -> startPage()))
+        return Futures.repeatWhile(() -> nextRequest != null, this::sendNextPage)
                 .whenComplete((_, _) -> {
                     if (pin != null) {
                         pin.cancel();
                     }
                 })
                 .thenCompose(_ -> PageRead.complete(session, rowCount));
+    }
+
+    private LoopFuture<Void> sendNextPage() {
+        boolean hasFilledOutput = session.connection().output().isFull();
+        return session.drainOutputIfFull().thenCompose(_ -> awaitTurn()).thenCompose(_ -> {
+            if (hasFilledOutput) {
+                session.connection().checkOutputCapacity();
+            }
+            return startPage();
+        });
     }
 
     /** Every page after the first waits, also if a filter has left the earlier ones empty. */

@@ -31,6 +31,7 @@ final class ResultCursor {
     private Runnable pageMemoryRelease = () -> {};
     private boolean isLastPage;
     private boolean hasFailed;
+    private boolean hasFilledOutput;
     private long sentRowCount;
 
     private record EncodedRows(ByteWriter messages, int rowCount) {}
@@ -91,6 +92,9 @@ final class ResultCursor {
 
     /** Sends at least one row of the page, and stops when the output is full or the work budget is used up. */
     private LoopFuture<Void> sendPage(Session session, long maxRowCount, RowEncoder encoder) {
+        if (hasFilledOutput) {
+            session.connection().checkOutputCapacity();
+        }
         session.recordProgress();
         OutputBuffer output = session.connection().output();
         RowPage rows = page;
@@ -99,6 +103,7 @@ final class ResultCursor {
                 + (int) Math.min(maxRowCount - sentRowCount, rows.rows().size() - startIndex);
         int rowCount = encodeWithinBudget(output, endIndex, encoder);
         advance(rowCount);
+        hasFilledOutput = output.isFull() || rowCount == 0;
         if (startIndex + rowCount == endIndex) {
             return session.drainOutputIfFull();
         }

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /** Adapts a client's socket to a {@link Connection}. */
 public final class ClientChannel extends ChannelInboundHandlerAdapter implements Connection {
     private static final Logger LOG = LoggerFactory.getLogger(ClientChannel.class);
-    private static final WriteBufferWaterMark OUTPUT_LIMITS = new WriteBufferWaterMark(64 << 10, 256 << 10);
+    private static final WriteBufferWaterMark OUTPUT_LIMITS = new WriteBufferWaterMark(32 << 10, 64 << 10);
     private static final long CLOSE_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
     private final Channel channel;
@@ -43,7 +43,8 @@ public final class ClientChannel extends ChannelInboundHandlerAdapter implements
             boolean exceedsLimit,
             Function<Connection, ConnectionHandler> acceptor) {
         this.channel = channel;
-        this.writer = new SocketWriter(channel);
+        this.writer =
+                new SocketWriter(channel, addedBytes -> requireNonNull(handler).onQueuedOutputChanged(addedBytes));
         this.lane = lane;
         this.loop = loop;
         this.tls = tls;
@@ -108,6 +109,14 @@ public final class ClientChannel extends ChannelInboundHandlerAdapter implements
             timeout.cancel();
             Sockets.close(channel);
         });
+    }
+
+    @Override
+    public void abort() {
+        // Starting before the TLS handler skips its wait for the client to take a closing message.
+        if (channel.isOpen()) {
+            var _ = channel.pipeline().firstContext().close();
+        }
     }
 
     @Override

@@ -4,17 +4,26 @@ import io.lockstep.runtime.os.SocketCalls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.unix.UnixChannel;
+import java.util.function.IntConsumer;
 
 /** Writes to a channel on its event loop, and bypasses Netty's buffers and pipeline while the socket has room. */
 public final class SocketWriter {
     private final Channel channel;
+    private final IntConsumer queueListener;
 
     private boolean isEncrypted;
     private boolean mayHaveQueuedOutput = true;
 
     public SocketWriter(Channel channel) {
+        this(channel, _ -> {});
+    }
+
+    /** {@code queueListener} gets each change in the number of bytes that {@link #write} has queued. */
+    SocketWriter(Channel channel, IntConsumer queueListener) {
+        this.queueListener = queueListener;
         this.channel = channel;
     }
 
@@ -36,9 +45,14 @@ public final class SocketWriter {
         if (sentBytes < length) {
             // Netty waits until the socket has room, or closes the channel if the socket has failed.
             int remainingBytes = length - sentBytes;
-            Sockets.send(
-                    channel,
-                    channel.alloc().ioBuffer(remainingBytes).writeBytes(bytes, offset + sentBytes, remainingBytes));
+            ChannelFuture queued = channel.writeAndFlush(channel.alloc()
+                            .ioBuffer(remainingBytes)
+                            .writeBytes(bytes, offset + sentBytes, remainingBytes))
+                    .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            if (!queued.isDone()) {
+                queued.addListener(_ -> queueListener.accept(-remainingBytes));
+                queueListener.accept(remainingBytes);
+            }
             mayHaveQueuedOutput = true;
         }
     }
