@@ -12,6 +12,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.Plans;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -94,6 +95,25 @@ class AutomaticRebuildTest {
         cluster.simulation.runFor(Duration.ofMinutes(1));
 
         assertThat(cluster.getMetadata().dataflows()).containsOnlyKeys(originalId + 2);
+    }
+
+    @Test
+    void limitThatTheRebuildExceedsIsReportedForTheFailedDataflow() {
+        SqlError limit = new SqlError(SqlState.OUT_OF_MEMORY, "a value is too large");
+        cluster.injectedBuildFailure = limit;
+        cluster.hasFailed = _ -> true;
+        cluster.runUntil(() -> getReportedFailures().values().stream()
+                .anyMatch(failure -> failure.message().contains(limit.message())));
+
+        cluster.hasFailed = dataflow -> dataflow.id() == originalId;
+        cluster.runUntil(() -> !cluster.getMetadata().dataflows().containsKey(originalId));
+        cluster.hasFailed = dataflow -> dataflow.state() == Dataflow.State.ACTIVE;
+        cluster.runUntil(() -> !getReportedFailures().isEmpty());
+        assertThat(getReportedFailures().values()).noneMatch(ReplicaFailures::isLimitExceeded);
+    }
+
+    private Map<Long, SqlError> getReportedFailures() {
+        return cluster.members.lastEntry().getValue().view().viewBacklog().failures();
     }
 
     private boolean isBuilding() {

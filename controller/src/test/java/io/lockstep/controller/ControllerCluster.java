@@ -94,6 +94,11 @@ final class ControllerCluster {
     Predicate<Dataflow> isScanning = _ -> false;
     Predicate<Dataflow> hasFailed = _ -> false;
     SqlError injectedFailure = ReplicaFailures.create("injected failure");
+
+    /** If set, it replaces {@link #injectedFailure} for dataflows that are being built. */
+    @Nullable
+    SqlError injectedBuildFailure;
+
     IntToLongFunction readLoadByPartition = _ -> 0;
     long maxAppliedCut = Long.MAX_VALUE;
 
@@ -315,7 +320,10 @@ final class ControllerCluster {
             long cutNumber = isScanning.test(dataflow)
                     ? ReplicaProgress.NO_CUT
                     : Math.min(maxAppliedCut, view.latestCut().number());
-            SqlError failure = hasFailed.test(dataflow) ? injectedFailure : null;
+            SqlError injected = injectedBuildFailure != null && dataflow.state() == Dataflow.State.BUILDING
+                    ? injectedBuildFailure
+                    : injectedFailure;
+            SqlError failure = hasFailed.test(dataflow) ? injected : null;
             for (Role role : List.of(Role.PROJECTOR, Role.VIEW)) {
                 for (int partition = 0; partition < dataflow.getNodeIds(role).size(); partition++) {
                     if (dataflow.getNodeIds(role).get(partition).contains(nodeId)) {

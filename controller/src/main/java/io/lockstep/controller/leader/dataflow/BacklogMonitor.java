@@ -7,9 +7,11 @@ import io.lockstep.protocol.cluster.ViewBacklog;
 import io.lockstep.sql.SqlError;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 
 /** Derives from the heartbeats how far each active dataflow lags, and whether it advances. */
@@ -84,12 +86,15 @@ public final class BacklogMonitor {
 
     private Map<Long, SqlError> collectFailures() {
         Map<Long, SqlError> failures = new LinkedHashMap<>();
+        Set<Integer> failedIndexIds = new HashSet<>();
         for (long dataflowId : new TreeSet<>(health.listDataflowsWithFailures())) {
             Dataflow dataflow = draft.metadata().dataflows().get(dataflowId);
             SqlError failure = dataflow != null && dataflow.state() == Dataflow.State.ACTIVE
                     ? DataflowHealth.findFailure(health.assessAll(dataflow))
                     : null;
-            if (failure != null) {
+            if (dataflow != null && failure != null) {
+                failedIndexIds.add(dataflow.indexId());
+                failure = health.resolveFailure(dataflow, failure);
                 failures.put(
                         dataflowId,
                         failures.size() < MAX_DESCRIBED_FAILURE_COUNT
@@ -97,6 +102,7 @@ public final class BacklogMonitor {
                                 : new SqlError(failure.sqlState(), "see lockstep.view_builds"));
             }
         }
+        health.retainRebuildFailures(failedIndexIds);
         return failures;
     }
 }

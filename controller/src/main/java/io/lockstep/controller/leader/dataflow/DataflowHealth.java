@@ -5,12 +5,15 @@ import com.google.common.collect.Iterables;
 import io.lockstep.controller.leader.NodeTracker;
 import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.sql.SqlError;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -27,6 +30,9 @@ public final class DataflowHealth {
     static final int TOLERATED_LAG_CUTS = 200;
 
     private final NodeTracker nodes;
+
+    /** By index id, the limit that a rebuild exceeded while the active dataflow had failed. */
+    private final Map<Integer, SqlError> rebuildFailures = new HashMap<>();
 
     public DataflowHealth(NodeTracker nodes) {
         this.nodes = nodes;
@@ -97,6 +103,23 @@ public final class DataflowHealth {
             }
             return minAppliedCut;
         });
+    }
+
+    void recordRebuildFailure(Dataflow rebuild, SqlError failure) {
+        if (ReplicaFailures.isLimitExceeded(failure)) {
+            rebuildFailures.put(rebuild.indexId(), failure);
+        }
+    }
+
+    /** Returns the limit that keeps a rebuild from repairing {@code failure}, and otherwise {@code failure} itself. */
+    SqlError resolveFailure(Dataflow dataflow, SqlError failure) {
+        return ReplicaFailures.isLimitExceeded(failure) || ReplicaFailures.isSlowStep(failure)
+                ? failure
+                : rebuildFailures.getOrDefault(dataflow.indexId(), failure);
+    }
+
+    void retainRebuildFailures(Set<Integer> failedIndexIds) {
+        rebuildFailures.keySet().retainAll(failedIndexIds);
     }
 
     Set<Long> listDataflowsWithFailures() {

@@ -107,6 +107,7 @@ public final class DataflowSupervisor {
                 ? NO_USABLE_REPLICA
                 : findReportedFailure(dataflow, partitions, build == null ? 0 : build.restartCount());
         if (failure != null && build != null) {
+            health.recordRebuildFailure(dataflow, failure);
             builds.restartDataflow(build, dataflow.id(), failure);
         } else if (failure != null) {
             LOG.warn("Closing change feed {}: {}", dataflow.id(), failure.message());
