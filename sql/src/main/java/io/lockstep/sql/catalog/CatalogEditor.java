@@ -135,17 +135,14 @@ final class CatalogEditor {
                             "Upgrade the cluster at least to the release that took the backup, and use its lockstep restore.");
         }
         nextId = Math.max(nextId, saved.nextId());
-        List<User> allUsers =
-                Stream.concat(users.stream(), saved.users().stream()).toList();
         for (Table table : saved.tables()) {
             put(table.withStorageId(find(table.id()) instanceof Table existing ? existing.storageId() : nextId++));
         }
         Stream.of(saved.views(), saved.indexes(), saved.sequences())
                 .flatMap(Collection::stream)
                 .forEach(this::put);
-        // This also gives a new id to an existing user whose id a saved relation has taken.
-        users.removeIf(user -> find(user.id()) != null);
-        for (User user : allUsers) {
+        // Existing users keep their ids, which identify their sessions, even if a saved relation has the same id.
+        for (User user : saved.users()) {
             if (users.stream().noneMatch(other -> other.name().equals(user.name()))) {
                 apply(new CatalogChange.CreateUser(user.name(), user.scramVerifier(), user.privilege()));
             }
