@@ -14,6 +14,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.sql.SQLException;
+import java.util.Locale;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -46,6 +47,8 @@ public final class Main implements IVersionProvider {
     private static final int ERROR_EXIT_CODE = 2;
 
     public static void main(String[] arguments) {
+        // Formatted numbers become file names, SQL and configuration, which need ASCII digits and a decimal point.
+        Locale.setDefault(Locale.ROOT);
         System.exit(new CommandLine(new Main())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((error, _, _) -> reportError(error))

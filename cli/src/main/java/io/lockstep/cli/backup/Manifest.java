@@ -39,7 +39,8 @@ record Manifest(
         }
 
         byte[] readVerified(Path directory) throws IOException {
-            checkArgument(name.matches("\\w[\\w.-]*"), "the manifest names the invalid file \"%s\"", name);
+            // Earlier releases numbered the files with the digits of the user's locale.
+            checkArgument(name.matches("\\w[\\w\\p{Nd}.-]*"), "the manifest names the invalid file \"%s\"", name);
             byte[] content = Files.readAllBytes(directory.resolve(name));
             if (!Hashing.sha256().hashBytes(content).toString().equals(sha256)) {
                 throw new IOException(
