@@ -104,6 +104,7 @@ public final class RowCodec {
             case BigDecimal decimal ->
                 writePayload(output, DECIMAL, Decimals.format(decimal).getBytes(UTF_8));
             case byte[] bytes -> writePayload(output, BYTES, bytes);
+            case PackedArray array -> writePayload(output, ARRAY, array.getPayload());
             case List<?> elements -> writePayload(output, ARRAY, encode(elements.toArray()));
             default ->
                 throw new IllegalArgumentException(
@@ -315,8 +316,15 @@ public final class RowCodec {
             case TEXT -> readText(bytes, offset);
             case DECIMAL -> readDecimal(bytes, offset);
             case BYTES -> copyPayload(bytes, offset);
-            case ARRAY -> Arrays.asList(decode(copyPayload(bytes, offset)));
+            case ARRAY -> readArray(copyPayload(bytes, offset));
         };
+    }
+
+    private static List<?> readArray(byte[] payload) {
+        int elementCount = countFields(payload, 0, payload.length);
+        return elementCount < PackedArray.MIN_ELEMENT_COUNT
+                ? Arrays.asList(decode(payload))
+                : new PackedArray(payload, elementCount);
     }
 
     private static BigDecimal readDecimal(byte[] bytes, int offset) {

@@ -10,6 +10,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
+import io.lockstep.storage.PackedArray;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -103,6 +104,8 @@ public final class RowSources {
                 byteCount += text.length();
             } else if (value instanceof byte[] bytes) {
                 byteCount += bytes.length;
+            } else if (value instanceof PackedArray array) {
+                byteCount += array.estimatePackedBytes();
             } else if (!(value instanceof Long) && value instanceof List<?> elements) {
                 byteCount += estimateRowBytes(elements.toArray());
             }

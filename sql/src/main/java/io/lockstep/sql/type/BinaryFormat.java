@@ -9,6 +9,7 @@ import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.storage.Decimals;
+import io.lockstep.storage.PackedArray;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.BufferUnderflowException;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class BinaryFormat {
     private static final int JSONB_VERSION = 1;
     private static final int NUMERIC_NEGATIVE = 0x4000;
+    private static final int NUMERIC_HEADER_BYTES = 4 * Short.BYTES;
     private static final int NULL_LENGTH = -1;
 
     private BinaryFormat() {}
@@ -213,6 +215,9 @@ public final class BinaryFormat {
 
     /** Layout, all int32: dimension count, has nulls, element OID, length and lower bound, then sized elements. */
     private static void writeArray(ByteWriter output, List<?> elements, SqlType type) {
+        if (elements instanceof PackedArray array) {
+            reserveElements(output, array, type.elementType());
+        }
         output.writeInt(elements.isEmpty() ? 0 : 1);
         output.writeInt(elements.stream().anyMatch(Objects::isNull) ? 1 : 0);
         output.writeInt(type.elementType().oid());
@@ -228,6 +233,15 @@ public final class BinaryFormat {
                 output.setInt(start - Integer.BYTES, output.size() - start);
             }
         }
+    }
+
+    /** The charge of a row covers only the packed size of {@code array}, which its binary form exceeds up to 12 times. */
+    private static void reserveElements(ByteWriter output, PackedArray array, SqlType elementType) {
+        int fixedBytes = Integer.BYTES + (elementType.hasVariableSize() ? NUMERIC_HEADER_BYTES : elementType.length());
+        long byteCount =
+                (long) fixedBytes * array.size() + (elementType.hasVariableSize() ? array.estimatePackedBytes() : 0);
+        WorkMeter.chargeMemory(byteCount);
+        output.reserve(Math.toIntExact(byteCount));
     }
 
     private static List<@Nullable Object> readArray(ByteBuffer input, SqlType type) {

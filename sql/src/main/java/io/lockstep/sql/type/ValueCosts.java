@@ -2,6 +2,7 @@ package io.lockstep.sql.type;
 
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.storage.Decimals;
+import io.lockstep.storage.PackedArray;
 import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,8 @@ public final class ValueCosts {
                     case byte[] bytes -> (long) UNITS_PER_BYTE * bytes.length;
                     case BigDecimal number -> Decimals.estimateWorkUnits(countDigits(number));
                     case Series _ -> 0;
+                    case PackedArray array ->
+                        (long) UNITS_PER_VALUE * array.size() + UNITS_PER_BYTE * array.estimatePackedBytes();
                     case List<?> elements -> {
                         long unitCount = 0;
                         for (Object element : elements) {
@@ -64,7 +67,10 @@ public final class ValueCosts {
         }
         WorkMeter.chargeWork(estimateWorkUnits(value));
         if (copyCount > 0) {
-            WorkMeter.chargeMemory(copyCount * Values.estimateValueBytes(value));
+            long copyBytes = value instanceof PackedArray array
+                    ? array.estimateDecodedBytes()
+                    : Values.estimateValueBytes(value);
+            WorkMeter.chargeMemory(copyCount * copyBytes);
         }
     }
 

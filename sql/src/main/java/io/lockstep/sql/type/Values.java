@@ -2,6 +2,7 @@ package io.lockstep.sql.type;
 
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.storage.PackedArray;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -110,6 +111,9 @@ public final class Values {
         }
         if (value instanceof BigDecimal number) {
             return 48L + number.precision() + Math.abs((long) number.scale());
+        }
+        if (value instanceof PackedArray array) {
+            return array.estimatePackedBytes();
         }
         long byteCount = 48;
         if (value instanceof List<?> elements && !(value instanceof Series)) {
