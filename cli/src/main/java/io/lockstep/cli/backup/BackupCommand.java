@@ -8,11 +8,13 @@ import io.lockstep.cli.backup.Manifest.StoredFile;
 import io.lockstep.cli.transfer.Database;
 import io.lockstep.cli.transfer.RowProgress;
 import io.lockstep.client.UrlOption;
+import io.lockstep.pgwire.copy.CopyTranscoder;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.runtime.system.DurableFiles;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.Table;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
@@ -48,6 +51,21 @@ public final class BackupCommand implements Callable<Integer> {
     private static final int DATA_FILE_BYTES = 16 << 20;
     private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofMillis(50);
 
+    /** The catalog of a cut, and the values of its sequences right after that cut. */
+    private record Snapshot(Catalog catalog, Map<String, Long> sequenceValues) {
+        /** Returns for each sequence its own value or that in {@code otherValues}, whichever it generates later. */
+        Map<String, Long> selectFurthestValues(Map<String, Long> otherValues) {
+            Map<String, Long> values = new TreeMap<>(sequenceValues);
+            for (Sequence sequence : catalog.sequences()) {
+                Long other = otherValues.get(sequence.name());
+                if (other != null) {
+                    values.merge(sequence.name(), other, sequence.increment() > 0 ? Math::max : Math::min);
+                }
+            }
+            return values;
+        }
+    }
+
     @Mixin
     UrlOption source;
 
@@ -57,11 +75,13 @@ public final class BackupCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         try (Database database = Database.connect(source.parseUrl(), 0)) {
-            Catalog catalog = beginSnapshot(database);
+            boolean isPacked = database.supportsPackedCopy();
+            Snapshot snapshot = beginSnapshot(database);
+            Catalog catalog = snapshot.catalog();
             checkArgument(!catalog.users().isEmpty(), "a backup needs the admin privilege");
             createPrivateDirectory();
-            List<DataFile> dataFiles = copyTables(database, catalog);
-            Map<String, Long> sequenceValues = fetchSequenceValues(database);
+            List<DataFile> dataFiles = copyTables(database, catalog, isPacked);
+            Map<String, Long> sequenceValues = snapshot.selectFurthestValues(fetchSequenceValues(database));
             database.execute("COMMIT");
             if (!database.fetchCatalog().tables().stream()
                     .map(BackupCommand::identifyRevision)
@@ -82,19 +102,26 @@ public final class BackupCommand implements Callable<Integer> {
         }
     }
 
-    /** Starts a transaction at a cut that covers every acknowledged change, and returns the catalog of that cut. */
-    private static Catalog beginSnapshot(Database database) throws SQLException, InterruptedException {
+    /** Starts a transaction at a cut that covers every acknowledged change. */
+    private static Snapshot beginSnapshot(Database database) throws SQLException, InterruptedException {
         Stopwatch stopwatch = Stopwatch.createStarted();
         while (true) {
+            // Sequences cannot be read at a cut, so they are read before and after it.
+            Map<String, Long> earlierValues = fetchSequenceValues(database);
             database.execute("BEGIN READ ONLY");
             try {
-                return database.fetchCatalog();
+                Snapshot snapshot = new Snapshot(database.fetchCatalog(), fetchSequenceValues(database));
+                if (!snapshot.selectFurthestValues(earlierValues).equals(snapshot.sequenceValues())) {
+                    throw new SQLException(
+                            "a sequence was reset at the start of the backup", SqlState.SERIALIZATION_FAILURE);
+                }
+                return snapshot;
             } catch (SQLException e) {
                 if (stopwatch.elapsed().compareTo(Database.WAIT_TIMEOUT) > 0
                         || !SqlState.SERIALIZATION_FAILURE.equals(e.getSQLState())) {
                     throw e;
                 }
-                // The cut has uncommitted DDL.
+                // The cut has uncommitted DDL, or its sequence values are unknown.
                 database.execute("ROLLBACK");
                 Thread.sleep(SNAPSHOT_RETRY_DELAY);
             }
@@ -112,7 +139,8 @@ public final class BackupCommand implements Callable<Integer> {
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
     }
 
-    private List<DataFile> copyTables(Database database, Catalog catalog) throws IOException, SQLException {
+    private List<DataFile> copyTables(Database database, Catalog catalog, boolean isPacked)
+            throws IOException, SQLException {
         List<DataFile> dataFiles = new ArrayList<>();
 
         try (RowProgress progress = new RowProgress("Saving", RowProgress.UNKNOWN_TOTAL)) {
@@ -121,9 +149,12 @@ public final class BackupCommand implements Callable<Integer> {
                     continue;
                 }
                 CopyOut copy = database.getCopyManager()
-                        .copyOut("COPY " + Database.formatTarget(table, table.getVisibleColumns()) + " TO STDOUT");
+                        .copyOut("COPY " + Database.formatTarget(table, table.getVisibleColumns()) + " TO STDOUT"
+                                + (isPacked ? " (FORMAT packed)" : ""));
+                BiConsumer<byte[], ByteWriter> lineWriter =
+                        isPacked ? new CopyTranscoder(table)::writeText : (line, text) -> text.writeBytes(line);
                 while (copy.isActive()) {
-                    dataFiles.add(writeDataFile(copy, table, "rows-%06d.gz".formatted(dataFiles.size())));
+                    dataFiles.add(writeDataFile(copy, lineWriter, table, "rows-%06d.gz".formatted(dataFiles.size())));
                     progress.advance(dataFiles.getLast().rowCount());
                 }
             }
@@ -131,11 +162,13 @@ public final class BackupCommand implements Callable<Integer> {
         return dataFiles;
     }
 
-    private DataFile writeDataFile(CopyOut copy, Table table, String fileName) throws IOException, SQLException {
+    private DataFile writeDataFile(
+            CopyOut copy, BiConsumer<byte[], ByteWriter> lineWriter, Table table, String fileName)
+            throws IOException, SQLException {
         ByteWriter text = new ByteWriter();
         long rowCount = 0;
         for (byte[] row; text.size() < DATA_FILE_BYTES && (row = copy.readFromCopy()) != null; rowCount++) {
-            text.writeBytes(row);
+            lineWriter.accept(row, text);
         }
         ByteArrayOutputStream compressed = new ByteArrayOutputStream();
         try (OutputStream output = new FastGzipOutputStream(compressed)) {

@@ -1,8 +1,6 @@
 package io.lockstep.cli.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import io.lockstep.cli.backup.Manifest.DataFile;
 import io.lockstep.cli.transfer.Database;
@@ -14,20 +12,14 @@ import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.analyzer.CatalogRebinder;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
-import io.lockstep.sql.catalog.InvalidDefinition;
 import io.lockstep.sql.catalog.Sequence;
-import io.lockstep.sql.catalog.Table;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.zip.GZIPInputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -57,72 +49,33 @@ public final class RestoreCommand implements Callable<Integer> {
         for (DataFile dataFile : manifest.dataFiles()) {
             dataFile.file().readVerified(directory);
         }
-        Catalog catalog;
         try (Database database = Database.connect(target.parseUrl(), 0)) {
             Catalog existing = database.fetchCatalog();
-            catalog = CatalogRebinder.rebindCatalog(saved, existing.featureVersion(), ViewQueryValidator::validate);
+            Catalog catalog =
+                    CatalogRebinder.rebindCatalog(saved, existing.featureVersion(), ViewQueryValidator::validate);
             List<String> relationNames =
                     existing.getRelations().stream().map(CatalogObject::name).toList();
             checkArgument(
                     relationNames.isEmpty(), "restore needs an empty cluster, but this one has %s", relationNames);
-            restoreCatalog(database, removeDependents(catalog));
+            SchemaRestorer schema = new SchemaRestorer(database, catalog);
+            schema.restoreTables();
+            DataFileLoader loader = new DataFileLoader(directory, catalog);
             try (RowProgress progress = new RowProgress("Restoring", manifest.countRows())) {
                 ParallelLoader.loadAll(
                         target.parseUrl(),
                         connectionCount,
                         manifest.dataFiles().iterator(),
-                        (connection, dataFile) -> progress.advance(copyRows(connection, catalog, dataFile)));
+                        (connection, dataFile) -> progress.advance(loader.loadFile(connection, dataFile)));
             }
             restoreSequences(database, catalog, manifest);
-            restoreCatalog(database, catalog);
-        }
-        InvalidDefinition.listAll(catalog)
-                .forEach(definition -> System.err.println("Warning: " + definition.message()));
-        System.out.println("Restored " + manifest.countRows() + " rows of "
-                + catalog.tables().size() + " tables and built "
-                + catalog.views().size() + " views.");
-        return 0;
-    }
-
-    private static Catalog removeDependents(Catalog catalog) {
-        List<Table> tables = catalog.tables().stream()
-                .map(table -> new Table(
-                        table.id(),
-                        table.storageId(),
-                        table.revision(),
-                        table.name(),
-                        table.columns(),
-                        table.primaryKeyName(),
-                        table.primaryKey(),
-                        List.of(),
-                        List.of(),
-                        table.localIndexes()))
-                .toList();
-        return new Catalog(new Catalog.Contents(
-                catalog.version(),
-                catalog.nextId(),
-                tables,
-                List.of(),
-                List.of(),
-                List.copyOf(catalog.sequences()),
-                catalog.users(),
-                List.of(),
-                catalog.featureVersion()));
-    }
-
-    private static void restoreCatalog(Database database, Catalog catalog) throws SQLException {
-        database.execute("ALTER SYSTEM SET restore_catalog = '"
-                + Base64.getEncoder().encodeToString(Codec.of(Catalog.class).encode(catalog)) + "'");
-    }
-
-    private long copyRows(Database database, Catalog catalog, DataFile dataFile) throws IOException, SQLException {
-        Table table = requireNonNull(catalog.findTable(dataFile.table()));
-        try (InputStream rows =
-                new GZIPInputStream(new ByteArrayInputStream(dataFile.file().readVerified(directory)), 1 << 16)) {
-            long rowCount = database.getCopyManager()
-                    .copyIn("COPY " + Database.formatTarget(table, table.getVisibleColumns()) + " FROM STDIN", rows);
-            checkState(rowCount == dataFile.rowCount(), "loaded %s rows from %s", rowCount, dataFile);
-            return rowCount;
+            schema.restoreDependents();
+            schema.listWarnings().forEach(warning -> System.err.println("Warning: " + warning));
+            long viewCount = schema.getRestoredCatalog().views().stream()
+                    .filter(view -> view.bindingError() == null)
+                    .count();
+            System.out.println("Restored " + manifest.countRows() + " rows of "
+                    + catalog.tables().size() + " tables and built " + viewCount + " views.");
+            return 0;
         }
     }
 

@@ -4,8 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.client.DatabaseUrl;
 import io.lockstep.runtime.codec.Codec;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -41,6 +44,19 @@ public final class Database implements AutoCloseable {
 
     public CopyManager getCopyManager() throws SQLException {
         return connection.unwrap(PGConnection.class).getCopyAPI();
+    }
+
+    /** Returns false for a node of the previous release, as during a rolling upgrade. Call it outside a transaction. */
+    public boolean supportsPackedCopy() throws SQLException, IOException {
+        try {
+            getCopyManager().copyOut("COPY (SELECT 1) TO STDOUT (FORMAT packed)", OutputStream.nullOutputStream());
+            return true;
+        } catch (SQLException e) {
+            if (!SqlState.INVALID_PARAMETER_VALUE.equals(e.getSQLState())) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     public void execute(String sql) throws SQLException {

@@ -21,6 +21,7 @@ import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.UndoValidator;
 import io.lockstep.sql.plan.BoundStatement;
 import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.CopyOptions;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
@@ -252,7 +253,9 @@ final class CompiledStatement {
                 Privilege.READ;
             case Command.DefineUser _ ->
                 Privilege.READ; // Users may change their own password; the rest is checked later.
-            case Command.Write _, Command.CopyFrom _ -> Privilege.WRITE;
+            case Command.Write _ -> Privilege.WRITE;
+            case Command.CopyFrom copy ->
+                copy.options().format() == CopyOptions.Format.PACKED ? Privilege.ADMIN : Privilege.WRITE;
             default -> Privilege.ADMIN;
         };
     }

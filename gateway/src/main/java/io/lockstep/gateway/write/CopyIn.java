@@ -14,7 +14,6 @@ import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.plan.Command;
-import io.lockstep.sql.plan.CopyOptions;
 
 /** One execution of {@code COPY FROM STDIN}. The connection is read only while the writer can take more rows. */
 public final class CopyIn implements CopyInHandler {
@@ -62,9 +61,7 @@ public final class CopyIn implements CopyInHandler {
                                 requireNonNull(session.cancellation().reason()))));
         session.connection()
                 .startCopyIn(
-                        command.options().format() == CopyOptions.Format.BINARY,
-                        command.columns().size(),
-                        copy);
+                        command.options().format().isBinary(), command.columns().size(), copy);
         return input.thenCompose(_ -> copy.writer.finish())
                 .exceptionallyCompose(copy.writer::abort)
                 .whenComplete((_, _) -> copy.inputMemory.release());

@@ -11,8 +11,8 @@ import java.time.ZoneId;
 import java.util.List;
 
 /** Turns the fragments of a COPY data stream into rows. Time and memory are linear in the size of a row. */
-public abstract sealed class CopyDecoder permits BinaryCopyDecoder, LineCopyDecoder {
-    /** The largest stored row must fit, even as hexadecimal bytea. */
+public abstract sealed class CopyDecoder permits BinaryCopyDecoder, LineCopyDecoder, PackedCopyDecoder {
+    /** The largest row that a statement may write fits as hexadecimal bytea. */
     public static final int MAX_ROW_BYTES = 40 << 20;
 
     static final int MAX_IDLE_BUFFER_BYTES = 256 << 10;
@@ -41,6 +41,7 @@ public abstract sealed class CopyDecoder permits BinaryCopyDecoder, LineCopyDeco
         return switch (options.format()) {
             case TEXT -> new TextCopyDecoder(options, tableName, columns, timeZone);
             case CSV -> new CsvCopyDecoder(options, tableName, columns, timeZone);
+            case PACKED -> new PackedCopyDecoder(tableName, columns, timeZone);
             case BINARY -> new BinaryCopyDecoder(tableName, columns, timeZone);
         };
     }

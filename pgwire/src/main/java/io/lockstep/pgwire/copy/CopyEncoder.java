@@ -40,7 +40,7 @@ public final class CopyEncoder {
     }
 
     public void writeStart(ByteWriter out) {
-        BackendMessages.writeCopyOutResponse(out, isBinary(), columns.size());
+        BackendMessages.writeCopyOutResponse(out, options.format().isBinary(), columns.size());
         if (!isBinary() && options.hasHeader()) {
             encodeLine(
                     columns.stream().map(ResultColumn::name).toArray(),
@@ -54,10 +54,19 @@ public final class CopyEncoder {
         startLine(isFirstRow);
         if (isBinary()) {
             BackendMessages.writeTuple(line, row, columns, FormatCodes.BINARY, timeZone);
+        } else if (options.format() == CopyOptions.Format.PACKED) {
+            PackedCopyDecoder.writeRow(line, row);
         } else {
             encodeLine(row, types);
         }
         flushLine(out);
+    }
+
+    /** Appends the line of {@code row} in the text or CSV format, without a message header. */
+    void writeLine(ByteWriter out, Object[] row) {
+        line.reset();
+        encodeLine(row, types);
+        out.writeBytes(line.array(), 0, line.size());
     }
 
     public void writeEnd(ByteWriter out, long rowCount) {

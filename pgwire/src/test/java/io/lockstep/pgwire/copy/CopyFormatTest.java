@@ -66,6 +66,25 @@ class CopyFormatTest {
     }
 
     @Test
+    void packedRowsRoundTripAndRefuseTruncationOrOtherColumns() {
+        CopyOptions packed = new CopyOptions(Format.PACKED, false, '\t', "", '"', '"');
+        for (int i = 0; i < 1000; i++) {
+            List<List<Object>> rows = generateRows();
+            byte[] data = encode(packed, rows);
+            assertThat(decode(packed, data)).isEqualTo(rows);
+            assertThatThrownBy(() -> decode(packed, Arrays.copyOf(data, data.length - 1)))
+                    .hasMessageContaining("unexpected EOF");
+        }
+        byte[] row = encode(packed, List.of(List.of(1L, "a")));
+        assertThatThrownBy(() -> decode(packed, COLUMNS.reversed(), row)).hasMessageContaining("is not of type text");
+        assertThatThrownBy(() -> decode(packed, COLUMNS.subList(0, 1), row)).hasMessageContaining("extra data");
+        row[row.length - 2]++;
+        assertThatThrownBy(() -> decode(packed, row)).hasMessageContaining("missing data for column \"note\"");
+        row[0] = -1;
+        assertThatThrownBy(() -> decode(packed, row)).hasMessageContaining("missing data for column \"id\"");
+    }
+
+    @Test
     void textFormatDecodesEveryKindOfEscape() {
         assertThat(decode(TEXT, "1\t\\101\\x42\\q\\t\\\\N\n2\t\\N\n\\.\n".getBytes(UTF_8)))
                 .containsExactly(List.of(1L, "ABq\t\\N"), Arrays.asList(2L, null));

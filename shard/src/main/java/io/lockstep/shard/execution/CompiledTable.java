@@ -154,6 +154,6 @@ final class CompiledTable {
         if (!context.isUnderShardKey(row.key())) {
             throw new SqlException(ImmutableKey.SHARD_KEY_CHANGE);
         }
-        SizeLimit.KEY.check(row.key().suffixLength());
+        context.checkWrittenSize(SizeLimit.KEY, row.key().suffixLength());
     }
 }

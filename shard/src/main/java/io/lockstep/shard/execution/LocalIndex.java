@@ -133,7 +133,8 @@ final class LocalIndex {
                         context.getTimeZone());
             }
             computeEntryKey(context, after, entryKey);
-            SizeLimit.KEY.check(
+            context.checkWrittenSize(
+                    SizeLimit.KEY,
                     entryKey.suffixLength() - Integer.BYTES - after.key().suffixLength());
             writeSet.put(entryKey, null, after.key().getSuffix());
         }

@@ -34,7 +34,7 @@ final class RowBuilder {
         ByteWriter output = target.startFields();
         for (PackedExpression value : values) {
             context.writeField(value, input, output);
-            SizeLimit.ROW.check(output.size());
+            context.checkWrittenSize(SizeLimit.ROW, output.size());
         }
         target.finishFields();
     }

@@ -56,6 +56,9 @@ final class StatementContext extends PackedContext {
     /** The indexes that are known to have an entry for each row under the selected shard key value. */
     final List<Index> builtIndexes = new ArrayList<>();
 
+    /** Whether the current write has {@link io.lockstep.sql.plan.WritePlan.Insert#isRestore}. */
+    boolean isRestore;
+
     private final Execution execution;
     private final ByteWriter shardKeyBuffer = new ByteWriter();
     private final ByteWriter resultRows = new ByteWriter();
@@ -219,5 +222,12 @@ final class StatementContext extends PackedContext {
     public ZoneId getTimeZone() {
         String timeZone = execution.options().timeZone();
         return timeZone == null ? ZoneOffset.UTC : ZoneId.of(timeZone);
+    }
+
+    /** Checks the size of a row or key that the current write produces. */
+    void checkWrittenSize(SizeLimit limit, long byteCount) {
+        if (!isRestore) {
+            limit.check(byteCount);
+        }
     }
 }

@@ -18,6 +18,7 @@ final class WriteRunner implements CompiledPlan.Runner {
     private final CompiledTable table;
     private final PackedExpression shardKey;
     private final PackedExpression[] returning;
+    private final boolean isRestore;
 
     /** Runs the plan for the context's current parameters. */
     private final Consumer<StatementContext> step;
@@ -26,6 +27,7 @@ final class WriteRunner implements CompiledPlan.Runner {
         this.table = table;
         this.shardKey = PackedExpression.compile(plan.shardKey());
         this.returning = PackedExpression.compileAll(plan.returning());
+        this.isRestore = plan instanceof WritePlan.Insert insert && insert.isRestore();
         this.step = switch (plan) {
             case WritePlan.Insert insert -> compileInsert(insert);
             case WritePlan.Update update -> compileUpdate(update);
@@ -69,6 +71,7 @@ final class WriteRunner implements CompiledPlan.Runner {
 
     private void runStep(StatementContext context) {
         context.selectShardKey(shardKey);
+        context.isRestore = isRestore;
         step.accept(context);
     }
 

@@ -9,6 +9,7 @@ import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.CopyOptions;
 import io.lockstep.sql.plan.Optimizer;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
@@ -121,7 +122,12 @@ final class InsertBinder {
                 .map(column -> ResultColumn.of(column.name(), column.type()))
                 .toList();
         List<Expression> row = expandRow(columns, createParameters(Lists.transform(fields, ResultColumn::type), 0));
-        return new Command.CopyFrom(createWrite(row, null, List.of(), null, columns.size()), fields, copy.options());
+        Command.Write write = createWrite(row, null, List.of(), null, columns.size());
+        if (copy.options().format() == CopyOptions.Format.PACKED) {
+            write = new Command.Write(
+                    ((WritePlan.Insert) write.plan()).asRestore(), null, write.computedParameters(), null);
+        }
+        return new Command.CopyFrom(write, fields, copy.options());
     }
 
     private List<Integer> resolveColumns(List<String> names) {

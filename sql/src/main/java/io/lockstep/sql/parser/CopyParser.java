@@ -91,6 +91,7 @@ final class CopyParser {
             case "text" -> CopyOptions.Format.TEXT;
             case "csv" -> CopyOptions.Format.CSV;
             case "binary" -> CopyOptions.Format.BINARY;
+            case "packed" -> CopyOptions.Format.PACKED;
             default ->
                 throw new SqlException(
                         SqlState.INVALID_PARAMETER_VALUE, "COPY format \"" + formatName + "\" not recognized");
@@ -98,7 +99,7 @@ final class CopyParser {
         boolean isCsv = format == CopyOptions.Format.CSV;
         for (String name : List.of("quote", "escape", "delimiter", "null", "header")) {
             boolean isCsvOnly = name.equals("quote") || name.equals("escape");
-            if (options.containsKey(name) && !isCsv && (isCsvOnly || format == CopyOptions.Format.BINARY)) {
+            if (options.containsKey(name) && !isCsv && (isCsvOnly || format.isBinary())) {
                 throw SqlException.unsupported("COPY option " + name + " in format " + formatName);
             }
         }

@@ -7,6 +7,12 @@ public record CopyOptions(
     public enum Format {
         TEXT,
         CSV,
-        BINARY
+        BINARY,
+        /** Rows in their stored form, each after its length. Backup and restore use it. */
+        PACKED;
+
+        public boolean isBinary() {
+            return this == BINARY || this == PACKED;
+        }
     }
 }

@@ -49,7 +49,8 @@ public sealed interface WritePlan {
                         shardKey,
                         Plans.mapAll(insert.values(), mapper),
                         insert.onConflict() == null ? null : insert.onConflict().mapExpressions(mapper),
-                        returning);
+                        returning,
+                        insert.isRestore());
             case Update update ->
                 new Update(
                         tableId(),
@@ -62,14 +63,33 @@ public sealed interface WritePlan {
         };
     }
 
-    /** Inserts one row. {@code values} has an expression for every table ordinal, defaults included. */
+    /**
+     * Inserts one row. {@code values} has an expression for every table ordinal, defaults included.
+     *
+     * @param isRestore whether the row comes from a backup. DDL can take stored rows and keys beyond their size limits,
+     *     so those do not apply. A release that ignores the field refuses such a row.
+     */
     record Insert(
             int tableId,
             Expression shardKey,
             List<Expression> values,
             @Nullable OnConflict onConflict,
-            List<Expression> returning)
-            implements WritePlan {}
+            List<Expression> returning,
+            boolean isRestore)
+            implements WritePlan {
+        public Insert(
+                int tableId,
+                Expression shardKey,
+                List<Expression> values,
+                @Nullable OnConflict onConflict,
+                List<Expression> returning) {
+            this(tableId, shardKey, values, onConflict, returning, /* isRestore= */ false);
+        }
+
+        public Insert asRestore() {
+            return new Insert(tableId, shardKey, values, onConflict, returning, /* isRestore= */ true);
+        }
+    }
 
     /** Updates the rows that match {@code filter}. Assignments read the old row. */
     record Update(

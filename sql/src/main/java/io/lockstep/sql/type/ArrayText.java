@@ -8,13 +8,16 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The text format of one-dimensional arrays, such as <code>{1,"a b",NULL}</code>. */
 final class ArrayText {
-    private static final CharMatcher NEEDS_QUOTES = CharMatcher.anyOf("{},\"\\ \t\n\r\f\u000b");
+    private static final CharMatcher WHITESPACE = CharMatcher.anyOf(" \t\n\r\f\u000b");
+    private static final CharMatcher NEEDS_QUOTES =
+            CharMatcher.anyOf("{},\"\\").or(WHITESPACE).precomputed();
     private static final Pattern ELEMENT = Pattern.compile(
             "\\s*+(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|((?:\\s*+(?:[^\\s{},\"\\\\]++|\\\\.))++))\\s*+(,|\\z)",
             Pattern.DOTALL);
@@ -24,7 +27,7 @@ final class ArrayText {
 
     private ArrayText() {}
 
-    static List<@Nullable Object> parse(String input, SqlType elementType, ZoneId zone) {
+    static List<@Nullable Object> parse(String input, SqlType elementType, Function<String, Object> elementParser) {
         String text = input.trim();
         if (!text.startsWith("{") || !text.endsWith("}")) {
             throw createSyntaxError(input);
@@ -41,7 +44,7 @@ final class ArrayText {
         }
         List<@Nullable Object> elements = new ArrayList<>();
         Matcher matcher = ELEMENT.matcher(body);
-        boolean hasNext = !body.isBlank();
+        boolean hasNext = !WHITESPACE.matchesAllOf(body);
         while (hasNext) {
             if (!matcher.lookingAt()) {
                 throw createSyntaxError(input);
@@ -50,17 +53,20 @@ final class ArrayText {
             String element = escaped.indexOf('\\') < 0
                     ? escaped
                     : ESCAPE.matcher(escaped).replaceAll("$1");
-            elements.add("null".equalsIgnoreCase(matcher.group(2)) ? null : parseElement(element, elementType, zone));
+            elements.add(
+                    "null".equalsIgnoreCase(matcher.group(2))
+                            ? null
+                            : parseElement(element, elementType, elementParser));
             hasNext = !matcher.group(3).isEmpty();
             matcher.region(matcher.end(), body.length());
         }
         return elements;
     }
 
-    static Object parseElement(String text, SqlType elementType, ZoneId zone) {
+    static Object parseElement(String text, SqlType elementType, Function<String, Object> elementParser) {
         WorkMeter.chargeWork(UNITS_PER_ELEMENT);
         WorkMeter.chargeMemory(getElementBytes(elementType));
-        return TextFormat.parse(text, elementType, zone);
+        return elementParser.apply(text);
     }
 
     /** Returns the heap size of an empty element and of the references to it in a growing list. */

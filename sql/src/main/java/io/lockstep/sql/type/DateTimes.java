@@ -29,6 +29,9 @@ public final class DateTimes {
     private static final long DATE_END_DAY = 2_145_031_949;
     private static final long TIMESTAMP_END_DAY = 106_751_983;
 
+    /** The first timestamp beyond the range. A column of lower precision holds it if the last second is rounded up. */
+    static final long TIMESTAMP_END_MICROS = TIMESTAMP_END_DAY * MICROS_PER_DAY;
+
     private DateTimes() {}
 
     public static long fromUnixMicros(long unixMicros) {
@@ -113,7 +116,7 @@ public final class DateTimes {
     }
 
     public static long checkTimestamp(long timestamp) {
-        if (timestamp < MIN_DAY * MICROS_PER_DAY || timestamp >= TIMESTAMP_END_DAY * MICROS_PER_DAY) {
+        if (timestamp < MIN_DAY * MICROS_PER_DAY || timestamp >= TIMESTAMP_END_MICROS) {
             throw createRangeError("timestamp");
         }
         return timestamp;

@@ -12,12 +12,15 @@ import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.storage.Decimals;
+import io.lockstep.storage.PackedArray;
 import java.math.BigDecimal;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,6 +29,8 @@ public final class TextFormat {
     private static final Pattern UUID_DIGITS = Pattern.compile("\\p{XDigit}{4}(?:-?\\p{XDigit}{4}){7}");
     private static final Pattern BYTEA_TOKEN = Pattern.compile("([^\\\\]+)|\\\\(\\\\)|\\\\([0-3][0-7]{2})?");
 
+    private static final String TIMESTAMP_END_TEXT =
+            formatLong(DateTimes.TIMESTAMP_END_MICROS, TypeKind.TIMESTAMP, ZoneOffset.UTC);
     private static final int MAX_UNMETERED_LENGTH = 256;
     private static final long UNITS_PER_MATCHED_CHARACTER = 30;
 
@@ -35,7 +40,7 @@ public final class TextFormat {
     public static Object parse(String text, SqlType type, ZoneId zone) {
         ValueCosts.chargeValue(text, 0);
         if (type.isArray()) {
-            return ArrayText.parse(text, type.elementType(), zone);
+            return ArrayText.parse(text, type.elementType(), createElementParser(type, zone));
         }
         TypeKind kind = type.kind();
         if (!type.hasVariableSize() || kind == TypeKind.BYTEA) {
@@ -59,11 +64,37 @@ public final class TextFormat {
                 Splitter.on(' ')
                         .omitEmptyStrings()
                         .splitToStream(text)
-                        .map(element -> ArrayText.parseElement(element, type.elementType(), zone))
+                        .map(element ->
+                                ArrayText.parseElement(element, type.elementType(), createElementParser(type, zone)))
                         .toList();
             case VOID -> "";
         };
         return Typmods.apply(value, type, false);
+    }
+
+    /**
+     * Inverts {@link #format} in UTC for a value that a table held. Functions and earlier releases have stored values
+     * that {@link #parse} refuses, so this applies neither the limits of input nor the typmod.
+     */
+    public static Object parseStored(String text, SqlType type) {
+        if (type.isArray()) {
+            SqlType elementType = type.elementType();
+            return ArrayText.parse(text, elementType, element -> parseStored(element, elementType));
+        }
+        return switch (type.kind()) {
+            case TEXT, VARCHAR, NAME, JSON, JSONB -> text;
+            case NUMERIC -> Decimals.parse(text);
+            case TIMESTAMP, TIMESTAMPTZ ->
+                text.startsWith(TIMESTAMP_END_TEXT)
+                        ? DateTimes.TIMESTAMP_END_MICROS
+                        : DateTimeParser.parse(text, type.kind(), ZoneOffset.UTC);
+            default -> parse(text, type.withoutTypmod(), ZoneOffset.UTC);
+        };
+    }
+
+    private static Function<String, Object> createElementParser(SqlType type, ZoneId zone) {
+        SqlType elementType = type.elementType();
+        return element -> parse(element, elementType, zone);
     }
 
     /** Formats {@code value}. A {@code reg*} value prints as a number: only a cast to text resolves its name. */
@@ -97,7 +128,12 @@ public final class TextFormat {
         if (value instanceof Long number) {
             output.setSize(writeLong(output.reserve(AsciiWriter.MAX_LENGTH), output.size(), number, type.kind(), zone));
         } else {
-            output.writeBytes(format(value, type, zone).getBytes(UTF_8));
+            String text = format(value, type, zone);
+            if (value instanceof PackedArray) {
+                // The charge of the row covers only the packed size.
+                WorkMeter.chargeTemporaryMemory(text.length());
+            }
+            output.writeBytes(text.getBytes(UTF_8));
         }
     }
 

@@ -1,0 +1,71 @@
+package io.lockstep.cli.backup;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.cli.backup.Manifest.DataFile;
+import io.lockstep.cli.transfer.Database;
+import io.lockstep.pgwire.copy.CopyTranscoder;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Table;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.zip.GZIPInputStream;
+
+/** Copies the data files of a backup into their tables. Thread-safe. */
+final class DataFileLoader {
+    /** A node has the memory for one session that writes the largest rows, so a file with a wider row loads alone. */
+    private static final int MAX_CONCURRENT_ROW_BYTES = 1 << 20;
+
+    private final Path directory;
+    private final Catalog catalog;
+    private final ReadWriteLock wideRowLock = new ReentrantReadWriteLock(true);
+
+    DataFileLoader(Path directory, Catalog catalog) {
+        this.directory = directory;
+        this.catalog = catalog;
+    }
+
+    /** Returns the number of rows. */
+    long loadFile(Database database, DataFile dataFile) throws IOException, SQLException {
+        Table table = requireNonNull(catalog.findTable(dataFile.table()));
+        byte[] text = readText(dataFile);
+        CopyTranscoder transcoder = new CopyTranscoder(table);
+        ByteWriter packed = new ByteWriter();
+        boolean hasWideRow = false;
+        for (int offset = 0; offset < text.length; ) {
+            int rowStart = packed.size();
+            offset = transcoder.writePacked(text, offset, packed);
+            hasWideRow |= packed.size() - rowStart > MAX_CONCURRENT_ROW_BYTES;
+        }
+        String sql = "COPY " + Database.formatTarget(table, table.getVisibleColumns()) + " FROM STDIN";
+        Lock lock = hasWideRow ? wideRowLock.writeLock() : wideRowLock.readLock();
+        lock.lock();
+        try {
+            long rowCount = database.supportsPackedCopy()
+                    ? database.getCopyManager()
+                            .copyIn(
+                                    sql + " (FORMAT packed)",
+                                    new ByteArrayInputStream(packed.array(), 0, packed.size()))
+                    : database.getCopyManager().copyIn(sql, new ByteArrayInputStream(text));
+            checkState(rowCount == dataFile.rowCount(), "loaded %s rows from %s", rowCount, dataFile);
+            return rowCount;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private byte[] readText(DataFile dataFile) throws IOException {
+        try (InputStream text =
+                new GZIPInputStream(new ByteArrayInputStream(dataFile.file().readVerified(directory)), 1 << 16)) {
+            return text.readAllBytes();
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package io.lockstep.pgwire.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.plan.CopyOptions;
+import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.type.TextFormat;
+import io.lockstep.storage.RowCodec;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts the stored rows of a table between COPY's packed format and its default text format in UTC. It runs in the
+ * client, because the text of a row can exceed every limit of a node. Not thread-safe.
+ */
+public final class CopyTranscoder {
+    private static final CopyOptions TEXT_OPTIONS =
+            new CopyOptions(CopyOptions.Format.TEXT, false, '\t', "\\N", '"', '"');
+    private static final byte[] NULL_MARKER = TEXT_OPTIONS.nullString().getBytes(UTF_8);
+
+    private final List<ResultColumn> columns;
+    private final CopyEncoder encoder;
+    private final TextCopyDecoder decoder;
+
+    public CopyTranscoder(Table table) {
+        columns = table.getVisibleColumns().stream()
+                .map(table.columns()::get)
+                .map(column -> ResultColumn.of(column.name(), column.type()))
+                .toList();
+        encoder = new CopyEncoder(TEXT_OPTIONS, columns, ZoneOffset.UTC);
+        decoder = new TextCopyDecoder(TEXT_OPTIONS, table.name(), columns, ZoneOffset.UTC);
+    }
+
+    /** Appends the line of {@code packedRow}, which is the content of one CopyData message. */
+    public void writeText(byte[] packedRow, ByteWriter output) {
+        encoder.writeLine(output, RowCodec.decode(packedRow, Integer.BYTES, packedRow.length - Integer.BYTES));
+    }
+
+    /** Appends the packed form of the line at {@code lineStart} in {@code text}, and returns the start of the next line. */
+    public int writePacked(byte[] text, int lineStart, ByteWriter output) {
+        decoder.lineNumber++;
+        int lineEnd = decoder.findLineEnd(text, lineStart, text.length);
+        @Nullable Object[] row = new Object[columns.size()];
+        int start = lineStart;
+        int index = 0;
+        for (; index < row.length && start <= lineEnd; index++) {
+            decoder.field.reset();
+            int end = decoder.readField(text, start, lineEnd);
+            if (!Arrays.equals(text, start, end, NULL_MARKER, 0, NULL_MARKER.length)) {
+                String value = new String(decoder.field.array(), 0, decoder.field.size(), UTF_8);
+                row[index] = TextFormat.parseStored(value, columns.get(index).type());
+            }
+            start = end + 1;
+        }
+        if (index < row.length || start <= lineEnd) {
+            throw decoder.createFormatError("the line does not have " + row.length + " fields");
+        }
+        PackedCopyDecoder.writeRow(output, row);
+        return lineEnd + 1;
+    }
+}

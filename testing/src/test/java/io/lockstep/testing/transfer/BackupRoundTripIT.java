@@ -1,0 +1,290 @@
+package io.lockstep.testing.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import io.lockstep.testing.process.Commands;
+import io.lockstep.testing.process.TestCluster;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+import org.postgresql.copy.CopyOut;
+
+/** Backs up values at and beyond the limits of input, and restores them with default options on a node of the same size. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class BackupRoundTripIT {
+    private static final long SEED = 1;
+
+    private static final ImmutableMap<String, List<String>> EDGE_VALUES_BY_TYPE =
+            ImmutableMap.<String, List<String>>builder()
+                    .put("bigint", List.of("-9223372036854775807 - 1", "9223372036854775807", "127", "128"))
+                    .put("numeric", List.of("repeat('9', 131072) || '.' || repeat('9', 16383)", "-0.10", "1e-16383"))
+                    .put("numeric(5, 2)", List.of("999.994", "0"))
+                    .put("real", List.of("'NaN'", "'-0'", "'1e-45'", "'3.4028235e38'", "0.1"))
+                    .put("float8", List.of("'-Infinity'", "'5e-324'", "'1.7976931348623157e308'"))
+                    .put(
+                            "text",
+                            List.of(
+                                    "''",
+                                    "'NULL'",
+                                    "'\\N'",
+                                    "'\\.'",
+                                    "chr(65279) || 'a'",
+                                    "chr(8195)",
+                                    "chr(1)",
+                                    "E' \\t\\r\\n\"{,}'",
+                                    "chr(1114111)"))
+                    .put("char(3)", List.of("''", "' a'"))
+                    .put("bytea", List.of("''", "'\\x005c0aff'"))
+                    .put("boolean", List.of("true", "false"))
+                    .put("uuid", List.of("repeat('f', 32)"))
+                    .put("date", List.of("'4714-11-24 BC'", "'5874897-12-31'", "'0001-01-01'", "'-infinity'"))
+                    .put("time(0)", List.of("'23:59:59.9'", "'00:00'"))
+                    .put(
+                            "timestamp(0)",
+                            List.of("'294276-12-31 23:59:59.999999'", "'4714-11-24 00:00 BC'", "'infinity'"))
+                    .put("timestamptz(3)", List.of("'294276-12-31 23:59:59.999999+00'", "'0001-02-29 12:00+00 BC'"))
+                    .put(
+                            "interval",
+                            List.of("'-2562047788:00:54.775'", "'-1 mon 1 day -00:00:00.000001'", "'290000 years'"))
+                    .put(
+                            "jsonb",
+                            List.of(
+                                    "jsonb_build_object(repeat('k', 60000), 1)",
+                                    "jsonb_build_array((repeat('[', 1000) || repeat(']', 1000))::jsonb)",
+                                    "'[1e131071, 1.0, \"\\n\\\\\"]'"))
+                    .buildOrThrow();
+
+    private TestCluster source;
+    private TestCluster target;
+    private Path directory;
+
+    @BeforeAll
+    void startClusters() throws IOException {
+        source = TestCluster.start("--nodes", "1", "--node-memory", "1g", "--shards", "2");
+        target = TestCluster.start("--nodes", "1", "--node-memory", "1g", "--shards", "3");
+    }
+
+    @AfterAll
+    void stopClusters() throws IOException {
+        source.close();
+        target.close();
+    }
+
+    @BeforeEach
+    void dropTables(@TempDir Path backupDirectory) throws SQLException {
+        directory = backupDirectory;
+        source.execute("DROP TABLE IF EXISTS items, authors CASCADE");
+        target.execute("DROP TABLE IF EXISTS items, authors CASCADE");
+    }
+
+    @Test
+    void restoresEdgeValuesOfEveryType() throws Exception {
+        Random random = new Random(SEED);
+        List<String> types = EDGE_VALUES_BY_TYPE.keySet().asList();
+        source.execute(IntStream.range(0, types.size())
+                .mapToObj(index -> "value_%1$d %2$s, array_%1$d %2$s[], ".formatted(index, types.get(index)))
+                .collect(Collectors.joining("", "CREATE TABLE items (", "id int PRIMARY KEY)")));
+        for (int id = 0; id < 18; id++) {
+            StringBuilder row = new StringBuilder();
+            for (String type : types) {
+                List<String> values =
+                        Lists.transform(EDGE_VALUES_BY_TYPE.get(type), value -> "(" + value + ")::" + type);
+                String value = values.get(id % values.size());
+                row.append(value).append(", ARRAY[").append(value);
+                random.ints(id < values.size() ? 0 : random.nextInt(4), -1, values.size())
+                        .forEach(index -> row.append(", ").append(index < 0 ? "NULL" : values.get(index)));
+                row.append("], ");
+            }
+            source.execute("INSERT INTO items VALUES (" + row + id + ")");
+        }
+        source.execute("INSERT INTO items (id) VALUES (-1)");
+        assertRowsAreRestored();
+    }
+
+    @Test
+    void restoresRowsAndKeysThatDdlTookBeyondTheirLimits() throws Exception {
+        source.execute(
+                "CREATE TABLE items (id int PRIMARY KEY, body text)",
+                "INSERT INTO items VALUES (1, repeat('x', 9000))",
+                "INSERT INTO items VALUES (2, repeat('x', 16777000))",
+                "ALTER TABLE items ADD note text DEFAULT repeat('y', 1000)",
+                "CREATE INDEX ON items (id, body)");
+        assertRowsAreRestored();
+        assertThatThrownBy(() -> target.execute("INSERT INTO items VALUES (3, repeat('x', 9000))"))
+                .hasFieldOrPropertyWithValue("SQLState", "54000");
+    }
+
+    @Test
+    void restoresRowsWhoseTextExceedsTheLimitsOfANode() throws Exception {
+        source.execute(
+                "CREATE TABLE items (id int PRIMARY KEY, parts text[], padded char(10000000)[])",
+                "INSERT INTO items VALUES (1, ARRAY[repeat('\\', 16000000)], NULL)",
+                "INSERT INTO items VALUES (2, NULL, '{a,b,c,d,e,f}')");
+        assertRowsAreRestored();
+    }
+
+    @Test
+    void restoresManyWideRows() throws Exception {
+        source.execute("CREATE TABLE items (id int PRIMARY KEY, content bytea)");
+        Random random = new Random(SEED);
+        try (Connection connection = source.connect(0);
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO items VALUES (?, ?)")) {
+            for (int id = 0; id < 8; id++) {
+                insert.setInt(1, id);
+                insert.setBytes(2, new byte[random.nextInt(8_000_000, 16_000_000)]);
+                insert.execute();
+            }
+        }
+        assertRowsAreRestored();
+    }
+
+    @Test
+    void readsAndRestoresALongArray() throws Exception {
+        source.execute(
+                "CREATE TABLE items (id int PRIMARY KEY, samples int[])",
+                "INSERT INTO items VALUES (1, '{" + "7,".repeat(799_999) + "8}')",
+                "UPDATE items SET samples = samples || samples WHERE id = 1");
+        String expected = "{" + "7,".repeat(799_999) + "8," + "7,".repeat(799_999) + "8}";
+        assertThat(LatestRows.queryRow(source, "SELECT samples FROM items WHERE id = 1")
+                        .equals(expected))
+                .isTrue();
+        assertRowsAreRestored();
+        assertThat(LatestRows.queryRow(target, "SELECT samples FROM items").equals(expected))
+                .isTrue();
+    }
+
+    @Test
+    void aViewBeyondALimitFailsAlone() throws Exception {
+        source.execute(
+                "CREATE TABLE authors (id int PRIMARY KEY, age int CHECK (age > 0))",
+                "CREATE TABLE items (author_id int REFERENCES authors, id int, body text, PRIMARY KEY (author_id, id))",
+                "CREATE MATERIALIZED VIEW samples AS SELECT author_id, max(body) AS body FROM items GROUP BY 1",
+                "CREATE INDEX ON samples (author_id)",
+                "CREATE MATERIALIZED VIEW lengths AS SELECT length(body) FROM samples",
+                "CREATE MATERIALIZED VIEW ages AS SELECT age, count(*) FROM authors GROUP BY age",
+                "CREATE INDEX by_body ON items (body)",
+                "CREATE INDEX by_age ON authors (age)",
+                "INSERT INTO authors VALUES (1, 30)",
+                "INSERT INTO items VALUES (1, 1, repeat('x', 11000000))");
+        runCommand("backup", source);
+        assertThat(runCommand("restore", target))
+                .contains(
+                        "view \"samples\" is invalid",
+                        "view \"lengths\" is invalid",
+                        "exceeds the limit",
+                        "built 1 views");
+        assertThat(LatestRows.queryRow(
+                        target, "SELECT count(*) FROM pg_indexes WHERE indexname IN ('by_body', 'by_age')"))
+                .isEqualTo("2");
+        assertThat(LatestRows.queryRow(target, "TABLE ages")).isEqualTo("30|1");
+        assertThatThrownBy(() -> target.execute("INSERT INTO authors VALUES (2, 0)"))
+                .hasMessageContaining("authors_age_check");
+        assertThatThrownBy(() -> target.execute("INSERT INTO items VALUES (2, 1, '')"))
+                .hasMessageContaining("foreign key");
+        assertThatThrownBy(() -> target.execute("TABLE samples")).hasMessageContaining("exceeds the limit");
+        target.execute(
+                "UPDATE items SET body = 'short' WHERE author_id = 1",
+                "CREATE OR REPLACE MATERIALIZED VIEW samples AS SELECT author_id, max(body) AS body FROM items GROUP BY 1");
+        assertThat(LatestRows.queryRow(target, "TABLE samples")).isEqualTo("1|short");
+    }
+
+    @Test
+    void sequenceThatIsResetDuringTheBackupContinuesAfterTheSavedRows() throws Exception {
+        source.execute(
+                "CREATE TABLE items (id serial PRIMARY KEY, padded char(10000000))",
+                "SET lockstep.atomicity = 'per_key'",
+                "INSERT INTO items (padded) SELECT '' FROM generate_series(1, 20)");
+        // The backup creates its directory after it has chosen the cut.
+        directory = directory.resolve("backup");
+        CompletableFuture<String> backup = CompletableFuture.supplyAsync(() -> runCommand("backup", source));
+        while (!Files.exists(directory) && !backup.isDone()) {
+            Thread.sleep(1);
+        }
+        source.execute("SELECT setval('items_id_seq', 1, false)");
+        backup.get();
+        runCommand("restore", target);
+        assertThat(LatestRows.queryRow(target, "SELECT nextval('items_id_seq') > 20"))
+                .isEqualTo("t");
+    }
+
+    @Test
+    void namesFilesWithAsciiDigitsInEveryLocale() throws Exception {
+        source.execute("CREATE TABLE items (id int PRIMARY KEY)");
+        ProcessBuilder backup = new ProcessBuilder(
+                Commands.PROJECT_ROOT.resolve("bin/lockstep").toString(),
+                "backup",
+                "--url",
+                source.getUrl(0),
+                directory.toString());
+        backup.environment().put("LOCKSTEP_JAVA_OPTIONS", "-Duser.language=ar -Duser.country=SA");
+        Commands.run(backup).requireSuccess();
+        assertThat(directory.resolve("rows-000000.gz")).exists();
+    }
+
+    @Test
+    void onlyAnAdministratorLoadsPackedRows() throws Exception {
+        source.execute(
+                "CREATE TABLE items (id int PRIMARY KEY)",
+                "CREATE USER writer PASSWORD 'example-password'",
+                "GRANT write TO writer");
+        try (Connection connection = DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + source.getSqlPort(0) + "/lockstep", "writer", "example-password")) {
+            CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+            assertThat(copies.copyIn("COPY items FROM STDIN", new StringReader("1\n")))
+                    .isEqualTo(1);
+            assertThatThrownBy(() -> copies.copyIn("COPY items FROM STDIN (FORMAT packed)", new StringReader("")))
+                    .hasFieldOrPropertyWithValue("SQLState", "42501");
+        }
+    }
+
+    private void assertRowsAreRestored() throws SQLException {
+        runCommand("backup", source);
+        runCommand("restore", target);
+        assertThat(hashStoredRows(target)).isNotEmpty().isEqualTo(hashStoredRows(source));
+    }
+
+    private static Set<HashCode> hashStoredRows(TestCluster cluster) throws SQLException {
+        try (Connection connection = cluster.connect(0);
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET lockstep.read_consistency = 'latest'");
+            CopyOut copy =
+                    connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY items TO STDOUT (FORMAT packed)");
+            Set<HashCode> hashes = new HashSet<>();
+            for (byte[] row = copy.readFromCopy(); row != null; row = copy.readFromCopy()) {
+                hashes.add(Hashing.sha256().hashBytes(row));
+            }
+            return hashes;
+        }
+    }
+
+    private String runCommand(String command, TestCluster cluster) {
+        return Commands.runLockstep(command, "--url", cluster.getUrl(0), directory.toString())
+                .requireSuccess();
+    }
+}
