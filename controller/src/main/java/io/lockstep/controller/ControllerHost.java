@@ -18,6 +18,7 @@ import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.PeerAdmission;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.util.List;
@@ -47,6 +48,15 @@ public final class ControllerHost {
         if (identity != null && identity.nodeId() != runtime.nodeId()) {
             throw new IOException("the data directory belongs to node %d, not node %d"
                     .formatted(identity.nodeId(), runtime.nodeId()));
+        }
+        PeerAdmission admission = runtime.network().getAdmission();
+        admission.configure(bootstrap.seedIds(), reason -> runtime.halt(new IllegalStateException(reason)));
+        if (identity != null) {
+            admission.adoptClusterId(identity.clusterId());
+            // A forced recovery may continue from metadata that has older addresses.
+            if (!bootstrap.acceptDataLoss()) {
+                identity.restoreRegistrations(admission, descriptor.peerAddress());
+            }
         }
         ReplicationHost replication = replicationHosts.getFirst();
         this.runtime = runtime;

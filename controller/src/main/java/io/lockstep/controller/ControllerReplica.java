@@ -28,6 +28,7 @@ import io.lockstep.replication.StateMachine;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.PeerAdmission;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ final class ControllerReplica implements StateMachine {
 
     private final ReplicationHost replication;
     private final RpcEndpoint rpc;
+    private final PeerAdmission admission;
     private final ClusterBootstrap bootstrap;
     private final CheckpointStore checkpoints;
 
@@ -60,6 +62,7 @@ final class ControllerReplica implements StateMachine {
 
         this.replication = replication;
         this.rpc = rpc;
+        this.admission = runtime.network().getAdmission();
         this.bootstrap = bootstrap;
         this.historyRestartPending = bootstrap.acceptDataLoss();
         this.checkpoints = new CheckpointStore(runtime.disk(), rpc.endpoint().loop());
@@ -219,6 +222,7 @@ final class ControllerReplica implements StateMachine {
 
     private void replaceState(ControllerState newState) {
         state = newState;
+        admission.adoptClusterId(newState.metadata().clusterId());
         if (leading) {
             historyRestartPending = false;
             onLeadershipGained(appliedPosition.term());
@@ -228,6 +232,9 @@ final class ControllerReplica implements StateMachine {
     private void restore(LogPosition position, @Nullable ControllerSnapshot snapshot) {
         appliedPosition = position;
         state = snapshot == null ? null : new ControllerState(snapshot);
+        if (snapshot != null) {
+            admission.adoptClusterId(snapshot.metadata().clusterId());
+        }
     }
 
     private void scheduleCheckpoint() {

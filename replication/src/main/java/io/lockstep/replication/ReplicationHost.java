@@ -45,7 +45,8 @@ public interface ReplicationHost {
 
     /**
      * Returns the term of this node's replica of {@code groupId}, or 0 unless it has satisfied the restart rule. The
-     * replica has sent nothing in a later term. Thread-safe.
+     * replica has sent nothing in a later term. The value is bound to this process, so only {@link
+     * ReplicatedGroup#readIndex} can interpret it. Thread-safe.
      */
     long getVoterTerm(int groupId);
 

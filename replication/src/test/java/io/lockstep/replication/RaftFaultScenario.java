@@ -42,6 +42,11 @@ final class RaftFaultScenario {
         faults = new FaultInjector(simulation, nodeIds, maxLostNodeCount, cluster::startHost, this::isCaughtUp);
     }
 
+    RaftFaultScenario enableDuplicateProcesses() {
+        faults.enableDuplicateProcesses();
+        return this;
+    }
+
     List<GroupHistory> run() {
         for (int step = 0; step < STEP_COUNT; step++) {
             if (step == 0 || simulation.drawBoolean(0.01)) {

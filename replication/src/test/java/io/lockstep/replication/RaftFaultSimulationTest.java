@@ -42,7 +42,8 @@ class RaftFaultSimulationTest {
                         List.of(
                                 new SnapshotRequest(0, request.transferId() - 1, 0, LogPosition.ZERO),
                                 new SnapshotRequest(0, request.transferId(), 0, LogPosition.ZERO)),
-                        0);
+                        0,
+                        batch.tokensByGroupId());
             }
             return message;
         });

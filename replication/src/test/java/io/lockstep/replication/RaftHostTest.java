@@ -107,7 +107,7 @@ class RaftHostTest {
         assertThat(outcomes)
                 .as("a reader in the leader's term completes the quorum")
                 .containsExactly(true, true);
-        leader.readIndex(readerId, leader.term() + termDifference, callback);
+        leader.readIndex(readerId, cluster.getHost(Math.min(readerId, 1)).getVoterTerm(0) + termDifference, callback);
         cluster.simulation.runFor(Duration.ofSeconds(2));
         assertThat(outcomes).containsExactly(true, true, false);
     }

@@ -32,6 +32,7 @@ class RestartRuleTest {
     @Test
     void voteHeldByAnUnreachableCandidateIsNotCastAgain() {
         group = new ScriptedGroup(5);
+        group.disableFencing();
         group.runPreVote(A, B, C);
         List<Envelope> voteRequestToC = group.holdMessagesTo(C);
         group.exchangeMessages(A, B);
@@ -74,6 +75,7 @@ class RestartRuleTest {
     @Test
     void voteForAnEarlierIncarnationIsNotCounted() {
         group = new ScriptedGroup(3);
+        group.disableFencing();
         group.runPreVote(A, B);
         List<Envelope> voteRequestToB = group.holdMessagesTo(B);
         group.holdMessagesTo(C);
@@ -147,6 +149,7 @@ class RestartRuleTest {
     @Test
     void secondPassSeesAnElectionWonDuringTheFirst() {
         group = new ScriptedGroup(5);
+        group.disableFencing();
         group.runPreVote(A, B, D);
         List<Envelope> voteRequestToD = group.holdMessagesTo(D);
         group.exchangeMessages(A, B);
@@ -171,6 +174,21 @@ class RestartRuleTest {
         group.exchangeAllMessages();
         assertThat(group.isCommitted(entry)).isFalse();
         group.restartNode(A);
+    }
+
+    @Test
+    void voteOfAnEarlierIncarnationIsDiscardedOnceItsSuccessorIsKnown() {
+        group = new ScriptedGroup(5);
+        group.runPreVote(A, B, C);
+        List<Envelope> voteRequestToC = group.holdMessagesTo(C);
+        group.exchangeMessages(A, B);
+
+        group.restartWithEmptyDisk(B);
+        group.runRecovery(B, C, D, E);
+        group.deliverMessages(voteRequestToC);
+        group.exchangeMessages(A, C);
+
+        assertThat(group.listLeaders()).isEmpty();
     }
 
     @Test

@@ -5,7 +5,9 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
+import io.lockstep.replication.host.RecoveryFile;
 import io.lockstep.replication.raft.EntryChannel;
+import io.lockstep.replication.raft.FencingToken;
 import io.lockstep.replication.raft.Leader;
 import io.lockstep.replication.raft.RaftMessage;
 import io.lockstep.replication.raft.RaftMessage.ElectionKind;
@@ -39,13 +41,19 @@ final class ScriptedGroup {
     private final Map<Integer, Replica> replicas = new TreeMap<>();
     private final List<Envelope> inTransit = new ArrayList<>();
     private final GroupHistory history = new GroupHistory();
+    private boolean sendsTokens = true;
 
-    record Envelope(int senderId, int destinationId, RaftMessage message) {}
+    record Envelope(int senderId, int destinationId, List<FencingToken> tokens, RaftMessage message) {}
 
     ScriptedGroup(int voterCount) {
         voters = IntStream.range(0, voterCount).boxed().toList();
         voters.forEach(this::restartNode);
         exchangeAllMessages();
+    }
+
+    /** Sends messages as a release without fencing does, for schedules that fencing would cut short. */
+    void disableFencing() {
+        sendsTokens = false;
     }
 
     void restartNode(int nodeId) {
@@ -155,7 +163,9 @@ final class ScriptedGroup {
     void deliverMessages(List<Envelope> envelopes) {
         checkArgument(!envelopes.isEmpty(), "the script expected a message that was not sent");
         for (Envelope envelope : envelopes) {
-            runStep(envelope.destinationId(), raft -> raft.onMessage(envelope.senderId(), envelope.message()));
+            runStep(
+                    envelope.destinationId(),
+                    raft -> raft.onMessage(envelope.senderId(), envelope.tokens(), envelope.message()));
         }
     }
 
@@ -218,7 +228,10 @@ final class ScriptedGroup {
             this.nodeId = nodeId;
             wal = WriteAheadLog.open(simulation.node(nodeId).start(1), 0, ReplicationOptions.forMemoryBudget(4 << 20));
             log = wal.openGroup(0);
-            state = new ReplicaState(0, nodeId, voters, List.of(), log, simulation.random(), this);
+            var recoveryFile = new RecoveryFile(simulation.node(nodeId).process(), 0, _ -> answerHeldQueries());
+            long processId = simulation.random().nextLong(1, Long.MAX_VALUE);
+            state = new ReplicaState(
+                    0, nodeId, voters, List.of(), processId, recoveryFile.openGroup(0), log, simulation.random(), this);
             raft = new RaftReplica(state);
             log.setOwner(new GroupLog.Owner() {
                 @Override
@@ -238,9 +251,13 @@ final class ScriptedGroup {
             });
         }
 
+        private void answerHeldQueries() {
+            raft.answerHeldQueries();
+        }
+
         @Override
         public void send(int destinationId, RaftMessage message) {
-            inTransit.add(new Envelope(nodeId, destinationId, message));
+            inTransit.add(new Envelope(nodeId, destinationId, sendsTokens ? state.listTokens() : List.of(), message));
         }
 
         /** Scripts schedule the messages of one group, so every entry travels in an append. */

@@ -9,10 +9,17 @@ import java.util.concurrent.ConcurrentHashMap;
 /** The endpoints of one process and the delivery among them. A subclass adds the transport to other nodes. */
 public abstract class AbstractNetwork implements Network {
     private final int nodeId;
+    private final PeerAdmission admission;
     private final Map<Address, MessageHandler> handlers = new ConcurrentHashMap<>();
 
     protected AbstractNetwork(int nodeId) {
         this.nodeId = nodeId;
+        this.admission = new PeerAdmission(nodeId);
+    }
+
+    @Override
+    public final PeerAdmission getAdmission() {
+        return admission;
     }
 
     @Override

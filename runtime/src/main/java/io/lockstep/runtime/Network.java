@@ -10,4 +10,6 @@ public interface Network {
 
     /** Records the {@code host:port} of a peer. Seeds, and nodes that connect to this one, are known already. */
     void setPeerAddress(int nodeId, String hostAndPort);
+
+    PeerAdmission getAdmission();
 }

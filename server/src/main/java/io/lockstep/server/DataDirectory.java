@@ -3,8 +3,8 @@ package io.lockstep.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lockstep.runtime.Disk;
+import io.lockstep.runtime.codec.RecordFiles;
 import io.lockstep.runtime.system.SystemDisk;
-import io.lockstep.storage.RecordFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;

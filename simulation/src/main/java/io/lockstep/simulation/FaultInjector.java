@@ -7,8 +7,8 @@ import io.lockstep.simulation.SimulatedNode.StorageImage;
 import io.lockstep.storage.StateStoreFactory;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +59,9 @@ public final class FaultInjector {
         FAULTY_NETWORK,
         PAUSE,
         LOOP_STALL,
-        CLOCK_JUMP
+        CLOCK_JUMP,
+        /** Needs {@link FaultInjector#enableDuplicateProcesses}. */
+        DUPLICATE_PROCESS
     }
 
     public FaultInjector(
@@ -75,7 +77,7 @@ public final class FaultInjector {
         this.startNode = startNode;
         this.isCaughtUp = isCaughtUp;
         // Each seed uses a subset, because a power loss of all nodes erases the states that milder faults lead to.
-        List<Fault> faults = Arrays.asList(Fault.values());
+        List<Fault> faults = new ArrayList<>(EnumSet.complementOf(EnumSet.of(Fault.DUPLICATE_PROCESS)));
         Collections.shuffle(faults, random);
         this.enabledFaults = faults.subList(0, random.nextInt(2, faults.size() + 1));
         for (int nodeId : nodeIds) {
@@ -87,9 +89,15 @@ public final class FaultInjector {
         }
     }
 
+    /** Adds the replacement of a machine whose process keeps running. Its node counts as lost while both run. */
+    public void enableDuplicateProcesses() {
+        enabledFaults.addAll(Collections.nCopies(1 + enabledFaults.size() / 2, Fault.DUPLICATE_PROCESS));
+    }
+
     public void injectFault() {
         lostNodeIds.removeIf(nodeId -> simulation.node(nodeId).isRunning()
                 && !simulation.node(nodeId).hasCorruptStateStore()
+                && simulation.findReplacedNode(nodeId) == null
                 && isCaughtUp.test(nodeId));
         SimulatedNode node = simulation.node(simulation.drawElement(nodeIds));
         List<StorageImage> nodeImages = images.computeIfAbsent(node.nodeId(), _ -> new ArrayList<>());
@@ -111,6 +119,7 @@ public final class FaultInjector {
                     node.corruptOpenStateStore();
                 }
             }
+            case DUPLICATE_PROCESS -> duplicateProcess(node);
             case DISK_FAULT -> node.injectDiskFault();
             case ISOLATION -> simulation.network().partition(List.of(node.nodeId()), nodeIds);
             case ONE_WAY_PARTITION -> simulation.network().blockLink(node.nodeId(), simulation.drawElement(nodeIds));
@@ -127,6 +136,12 @@ public final class FaultInjector {
         simulation.network().heal();
         simulation.network().setConditions(NetworkConditions.HEALTHY);
         for (int nodeId : nodeIds) {
+            SimulatedNode replaced = simulation.findReplacedNode(nodeId);
+            if (replaced != null) {
+                replaced.crash();
+                // The new process may not have heard yet that it was fenced, and would then count as caught up.
+                simulation.node(nodeId).kill();
+            }
             simulation.node(nodeId).clearDiskFaults();
             if (!simulation.node(nodeId).isRunning()) {
                 startNode.accept(nodeId);
@@ -142,6 +157,35 @@ public final class FaultInjector {
             simulation.runFor(Duration.ofMillis(random.nextInt(MAX_SLOW_DISK_MILLIS_BEFORE_CRASH)));
         }
         nodes.forEach(node -> restartAfter(node, node::crash));
+    }
+
+    /** Replaces {@code node} with an empty or a cloned disk or, if that has happened, connects the old machine anew. */
+    private void duplicateProcess(SimulatedNode node) {
+        int nodeId = node.nodeId();
+        if (simulation.findReplacedNode(nodeId) != null) {
+            List<Integer> peerIds = nodeIds.stream()
+                    .filter(id -> id != nodeId && random.nextBoolean())
+                    .toList();
+            simulation.network().connectReplacedNode(nodeId, peerIds);
+            if (random.nextBoolean()) {
+                simulation
+                        .network()
+                        .partition(
+                                peerIds,
+                                nodeIds.stream()
+                                        .filter(id -> !peerIds.contains(id))
+                                        .toList());
+            }
+        } else if (node.isRunning() && isCaughtUp.test(nodeId) && tryMarkLost(node)) {
+            node.clearDiskFaults();
+            simulation.replaceNode(nodeId).setHaltHandler(cause -> {
+                if (!String.valueOf(cause.getMessage()).contains("was replaced")) {
+                    throw new AssertionError("the replaced machine of node " + nodeId + " halted", cause);
+                }
+            });
+            simulation.node(nodeId).restoreStorage(random.nextBoolean() ? node.captureStorage() : StorageImage.EMPTY);
+            startNode.accept(nodeId);
+        }
     }
 
     private void captureImages(SimulatedNode target) {

@@ -3,6 +3,7 @@ package io.lockstep.simulation;
 import io.lockstep.runtime.AbstractNetwork;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.PeerAdmission.Introduction;
 
 /** The endpoints that one simulated process has bound. */
 final class ProcessEndpoints extends AbstractNetwork {
@@ -33,8 +34,22 @@ final class ProcessEndpoints extends AbstractNetwork {
     @Override
     protected void sendToPeer(Address sender, Address destination, Message message) {
         if (process.isRunning()) {
-            simulation.network().send(sender, destination, message);
+            simulation.network().send(process, sender, destination, message);
         }
+    }
+
+    /** Stands for the handshake of a connection, at every message. */
+    void deliverIfAdmitted(
+            ProcessEndpoints source, Introduction introduction, Address sender, Address destination, Message message) {
+        loop(destination.lane()).runTask(() -> {
+            Introduction reply = getAdmission().createIntroduction(sender.nodeId());
+            getAdmission().receiveIntroduction(sender.nodeId(), introduction, /* isAtKnownAddress= */ true);
+            if (getAdmission().findRefusalReason(sender.nodeId(), introduction) != null) {
+                source.getAdmission().receiveIntroduction(destination.nodeId(), reply, /* isAtKnownAddress= */ true);
+            } else if (process.isRunning()) {
+                dispatch(sender, destination, message);
+            }
+        });
     }
 
     void deliver(Address sender, Address destination, Message message) {

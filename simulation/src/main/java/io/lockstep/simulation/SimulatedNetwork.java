@@ -5,12 +5,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.PeerAdmission.Introduction;
 import io.lockstep.runtime.codec.Codec;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ public final class SimulatedNetwork {
     private final Simulation simulation;
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Map<Route, FifoChannel> channels = new HashMap<>();
+    private final Map<Integer, List<Integer>> peerIdsByReplacedNodeId = new HashMap<>();
     private NetworkConditions conditions = NetworkConditions.HEALTHY;
     private Interceptor interceptor = Interceptor.NONE;
     private long nextEndpointId = 1024;
@@ -68,6 +71,11 @@ public final class SimulatedNetwork {
         }
     }
 
+    /** Makes {@code peerIds} reach the replaced machine of {@code nodeId} instead of the new one, and hear both. */
+    public void connectReplacedNode(int nodeId, List<Integer> peerIds) {
+        peerIdsByReplacedNodeId.put(nodeId, peerIds);
+    }
+
     /** Unblocks all links. The conditions and the interceptor stay. */
     public void heal() {
         blockedLinks.clear();
@@ -90,17 +98,35 @@ public final class SimulatedNetwork {
         return nextEndpointId++;
     }
 
-    void send(Address sender, Address destination, Message original) {
+    private @Nullable SimulatedNode findReplacedNode(int nodeId, int connectedPeerId) {
+        return peerIdsByReplacedNodeId.getOrDefault(nodeId, List.of()).contains(connectedPeerId)
+                ? simulation.findReplacedNode(nodeId)
+                : null;
+    }
+
+    void send(SimulatedProcess source, Address sender, Address destination, Message original) {
         messageCount++;
         Link link = new Link(sender.nodeId(), destination.nodeId());
         Message message = interceptor.intercept(sender, destination, original);
-        if (message == null || blockedLinks.contains(link) || simulation.drawBoolean(conditions.lossProbability())) {
+        SimulatedNode replacedTarget = findReplacedNode(destination.nodeId(), sender.nodeId());
+        boolean isBlocked = source.getNode().equals(simulation.node(sender.nodeId()))
+                ? replacedTarget == null && blockedLinks.contains(link)
+                : findReplacedNode(sender.nodeId(), destination.nodeId()) == null;
+        if (message == null || isBlocked || simulation.drawBoolean(conditions.lossProbability())) {
             return;
         }
         byte[] bytes = CODEC.encode(message);
         checkArgument(bytes.length <= Endpoint.MAX_MESSAGE_BYTES, "%s has %s bytes", message.getClass(), bytes.length);
         simulation.addToTrace(Arrays.hashCode(bytes));
-        Runnable delivery = () -> deliver(sender, destination, CODEC.decode(bytes));
+        Introduction introduction = source.network().getAdmission().createIntroduction(destination.nodeId());
+        Runnable delivery = () -> {
+            SimulatedNode target = replacedTarget != null ? replacedTarget : simulation.node(destination.nodeId());
+            if (target.isRunning()) {
+                target.process()
+                        .endpoints()
+                        .deliverIfAdmitted(source.endpoints(), introduction, sender, destination, CODEC.decode(bytes));
+            }
+        };
         if (simulation.drawBoolean(conditions.reorderProbability())) {
             simulation.schedule(drawDelayNanos(conditions.maxReorderDelay()), delivery);
         } else {

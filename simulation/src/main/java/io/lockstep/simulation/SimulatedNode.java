@@ -17,6 +17,7 @@ public final class SimulatedNode {
 
     private final Simulation simulation;
     private final int nodeId;
+    private final int replacementCount;
     private final SimulatedDisk disk;
     private final SimulatedStateStores stateStores;
     private @Nullable SimulatedProcess process;
@@ -37,7 +38,8 @@ public final class SimulatedNode {
         }
     }
 
-    SimulatedNode(Simulation simulation, int nodeId) {
+    SimulatedNode(Simulation simulation, int nodeId, int replacementCount) {
+        this.replacementCount = replacementCount;
         this.simulation = simulation;
         this.nodeId = nodeId;
         this.disk = new SimulatedDisk(simulation.random());
@@ -49,6 +51,16 @@ public final class SimulatedNode {
 
     public int nodeId() {
         return nodeId;
+    }
+
+    public String getHostName() {
+        return "node" + nodeId + (replacementCount == 0 ? "" : "-" + replacementCount) + ".invalid";
+    }
+
+    SimulatedNode createReplacement() {
+        SimulatedNode replacement = new SimulatedNode(simulation, nodeId, replacementCount + 1);
+        replacement.haltHandler = haltHandler;
+        return replacement;
     }
 
     public SimulatedDisk disk() {

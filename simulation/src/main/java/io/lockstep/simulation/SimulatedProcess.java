@@ -111,6 +111,10 @@ public final class SimulatedProcess implements NodeRuntime {
         return running;
     }
 
+    SimulatedNode getNode() {
+        return node;
+    }
+
     ProcessEndpoints endpoints() {
         return endpoints;
     }

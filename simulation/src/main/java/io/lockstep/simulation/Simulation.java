@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final Map<Integer, SimulatedNode> nodes = new TreeMap<>();
+    private final Map<Integer, SimulatedNode> replacedNodes = new TreeMap<>();
     private final long seed;
     private final SplittableRandom random;
     private final SimulatedNetwork network;
@@ -66,7 +67,29 @@ public final class Simulation {
 
     /** Returns the machine {@code nodeId}, which is created stopped and with an empty disk on first use. */
     public SimulatedNode node(int nodeId) {
-        return nodes.computeIfAbsent(nodeId, id -> new SimulatedNode(this, id));
+        return nodes.computeIfAbsent(nodeId, id -> new SimulatedNode(this, id, 0));
+    }
+
+    /**
+     * Gives {@code nodeId} a new, stopped machine with an empty disk, and returns the old one. That keeps running, cut off
+     * until {@link SimulatedNetwork#connectReplacedNode}. A machine that was replaced earlier is switched off.
+     */
+    public SimulatedNode replaceNode(int nodeId) {
+        SimulatedNode replaced = node(nodeId);
+        nodes.put(nodeId, replaced.createReplacement());
+        network.connectReplacedNode(nodeId, List.of());
+        SimulatedNode earlier = replacedNodes.put(nodeId, replaced);
+        if (earlier != null) {
+            earlier.crash();
+        }
+        return replaced;
+    }
+
+    /** Returns the machine that {@link #replaceNode} replaced, while a process runs on it. */
+    @Nullable
+    SimulatedNode findReplacedNode(int nodeId) {
+        SimulatedNode replaced = replacedNodes.get(nodeId);
+        return replaced != null && replaced.isRunning() ? replaced : null;
     }
 
     /** Schedules a task that belongs to no node. Tasks with equal times run in the order of scheduling. */

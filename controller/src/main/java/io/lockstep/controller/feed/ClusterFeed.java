@@ -19,6 +19,7 @@ import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Network;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.PeerAdmission.Registration;
 import io.lockstep.runtime.WriteStage;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -75,7 +76,7 @@ final class ClusterFeed {
         this.schemaChangeNanos = loop.nowNanos();
         this.nextCompleteStatusNanos = loop.nowNanos();
         this.nextCatchUpNanos = loop.nowNanos();
-        registerAddresses(view.metadata().nodes().values());
+        registerAddresses(view.metadata().nodes().values(), view.metadata().version());
         updateParents();
         scheduleHeartbeat(0);
     }
@@ -88,7 +89,7 @@ final class ClusterFeed {
     void onCompleteState(Address sender, ClusterMetadata metadata, Update update) {
         if (metadata.clusterId() == view.metadata().clusterId()
                 && metadata.version() > view.metadata().version()) {
-            registerAddresses(metadata.nodes().values());
+            registerAddresses(metadata.nodes().values(), metadata.version());
             publishMetadata(metadata, List.of());
         }
         onUpdate(sender, update);
@@ -118,7 +119,7 @@ final class ClusterFeed {
         for (MetadataDelta delta : update.deltas()) {
             if (delta.version() == metadata.version() + 1) {
                 metadata = delta.applyTo(metadata);
-                registerAddresses(delta.nodes());
+                registerAddresses(delta.nodes(), delta.version());
                 applied.add(delta);
             }
         }
@@ -173,9 +174,14 @@ final class ClusterFeed {
         }
     }
 
-    private void registerAddresses(Collection<ClusterNode> nodes) {
-        nodes.forEach(
-                node -> network.setPeerAddress(node.nodeId(), node.descriptor().peerAddress()));
+    private void registerAddresses(Collection<ClusterNode> nodes, long metadataVersion) {
+        for (ClusterNode node : nodes) {
+            String address = node.descriptor().peerAddress();
+            network.setPeerAddress(node.nodeId(), address);
+            if (node.nodeId() != endpoint.address().nodeId() || node.incarnation() == view.incarnation()) {
+                network.getAdmission().recordRegistration(node.nodeId(), new Registration(address, metadataVersion));
+            }
+        }
     }
 
     private boolean updateParents() {

@@ -5,23 +5,59 @@ import static java.util.Objects.requireNonNull;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.runtime.Disk;
-import io.lockstep.storage.RecordFiles;
+import io.lockstep.runtime.PeerAdmission;
+import io.lockstep.runtime.PeerAdmission.Registration;
+import io.lockstep.runtime.codec.RecordFiles;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What every node stores about its cluster, to find the controller again and to never join another cluster. */
+/**
+ * What every node stores about its cluster, to find the controller again and to never join another cluster.
+ *
+ * @param peerAddress the address from which this data directory last joined, or null if an earlier release wrote it
+ * @param metadataVersion a version of the metadata that has these addresses
+ */
 public record ClusterIdentity(
-        long clusterId, int nodeId, List<Integer> controllerVoters, List<NodeDescriptor> controllerHosts) {
+        long clusterId,
+        int nodeId,
+        List<Integer> controllerVoters,
+        List<NodeDescriptor> controllerHosts,
+        @Nullable String peerAddress,
+        long metadataVersion) {
     private static final String DIRECTORY = "cluster";
     private static final String FILE_NAME = "identity";
 
-    static ClusterIdentity create(int nodeId, ClusterMetadata metadata) {
+    static ClusterIdentity create(NodeDescriptor node, ClusterMetadata metadata) {
         List<NodeDescriptor> hosts = metadata.controller().hostNodeIds().stream()
                 .map(hostId -> requireNonNull(metadata.nodes().get(hostId)).descriptor())
                 .toList();
         return new ClusterIdentity(
-                metadata.clusterId(), nodeId, metadata.controller().voters(), hosts);
+                metadata.clusterId(),
+                node.nodeId(),
+                metadata.controller().voters(),
+                hosts,
+                node.peerAddress(),
+                metadata.version());
+    }
+
+    /** Returns whether {@code stored} differs at most in its {@code metadataVersion}, which is not worth a write. */
+    boolean matches(@Nullable ClusterIdentity stored) {
+        return stored != null
+                && stored.equals(new ClusterIdentity(
+                        clusterId, nodeId, controllerVoters, controllerHosts, peerAddress, stored.metadataVersion));
+    }
+
+    /** Tells {@code admission} the stored addresses. A directory that has moved to {@code ownAddress} registers anew. */
+    public void restoreRegistrations(PeerAdmission admission, String ownAddress) {
+        for (NodeDescriptor host : controllerHosts) {
+            if (host.nodeId() != nodeId) {
+                admission.recordRegistration(host.nodeId(), new Registration(host.peerAddress(), metadataVersion));
+            }
+        }
+        if (ownAddress.equals(peerAddress)) {
+            admission.recordRegistration(nodeId, new Registration(ownAddress, metadataVersion));
+        }
     }
 
     public static @Nullable ClusterIdentity load(Disk disk) throws IOException {

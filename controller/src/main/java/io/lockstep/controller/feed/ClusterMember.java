@@ -15,6 +15,7 @@ import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.PeerAdmission;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
@@ -86,8 +87,7 @@ public final class ClusterMember {
 
     /** Returns whether the identity file names the controller's current placement. */
     public boolean isIdentityStored() {
-        return ClusterIdentity.create(runtime.nodeId(), clusterView().metadata())
-                .equals(storedIdentity);
+        return ClusterIdentity.create(descriptor, clusterView().metadata()).matches(storedIdentity);
     }
 
     /** Runs {@code listener} on lane 0 after each write of the identity file. */
@@ -115,7 +115,14 @@ public final class ClusterMember {
         endpoint.loop().schedule(ClusterFeed.HEARTBEAT_INTERVAL_NANOS, this::tick);
         Session current = session;
         if (current != null) {
-            saveIdentity(ClusterIdentity.create(runtime.nodeId(), current.view().metadata()));
+            ClusterMetadata metadata = current.view().metadata();
+            ClusterNode registered = metadata.nodes().get(runtime.nodeId());
+            if (registered != null && registered.incarnation() != incarnation) {
+                runtime.halt(new IllegalStateException(PeerAdmission.describeReplacement(
+                        runtime.nodeId(), registered.descriptor().peerAddress())));
+                return;
+            }
+            saveIdentity(ClusterIdentity.create(descriptor, metadata));
         }
         if (isCaughtUp()) {
             replicationHosts.forEach(ReplicationHost::finishRecovery);
@@ -166,7 +173,8 @@ public final class ClusterMember {
         } else if (message instanceof FeedMessage.JoinRefused refusal && refusal.incarnation() == incarnation) {
             runtime.halt(new IllegalStateException(refusal.reason()));
         } else if (message instanceof FeedMessage.JoinChallenge challenge) {
-            if (challenge.incarnation() == incarnation) {
+            // A process that has been registered must not displace its successor.
+            if (challenge.incarnation() == incarnation && current == null) {
                 predecessor = challenge.predecessor();
                 sendJoinTo(sender.nodeId());
             }
@@ -212,6 +220,7 @@ public final class ClusterMember {
         if (update.baseCut() == null || !isRegistered(metadata)) {
             return;
         }
+        runtime.network().getAdmission().adoptClusterId(metadata.clusterId());
         MutableClusterView view = new MutableClusterView(metadata, update.baseCut(), incarnation);
         NodeReporter reporter = new NodeReporter(endpoint, runtime, view, replicationHosts);
         Gauge.builder("lockstep.view.lag.seconds", reporter::computeViewLagSeconds)
@@ -228,7 +237,7 @@ public final class ClusterMember {
                 buildingIds -> reporter.createBuildStatus(incarnation, loopDelay.getAverageNanos(), buildingIds));
         feed.onUpdate(sender, update);
         session = new Session(view, feed, reporter);
-        saveIdentity(ClusterIdentity.create(runtime.nodeId(), metadata));
+        saveIdentity(ClusterIdentity.create(descriptor, metadata));
         LOG.info(
                 "Joined cluster {} at cut {}",
                 Long.toHexString(metadata.clusterId()),
@@ -237,7 +246,7 @@ public final class ClusterMember {
     }
 
     private void saveIdentity(ClusterIdentity identity) {
-        if (savingIdentity || identity.equals(storedIdentity)) {
+        if (savingIdentity || identity.matches(storedIdentity)) {
             return;
         }
         savingIdentity = true;

@@ -24,6 +24,7 @@ import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.PeerAdmission;
 import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.util.List;
@@ -232,8 +233,7 @@ public final class ControllerLeader {
     private @Nullable String findRefusalReason(FeedMessage.Join join) {
         long clusterId = committed.metadata().clusterId();
         if (join.clusterId() != 0 && join.clusterId() != clusterId) {
-            return "the data directory belongs to cluster %x, but the seeds belong to cluster %x"
-                    .formatted(join.clusterId(), clusterId);
+            return PeerAdmission.describeForeignDirectory(join.clusterId(), clusterId);
         }
         int featureVersion = draft.metadata().catalog().featureVersion();
         VersionRange supported = join.descriptor().featureVersions();

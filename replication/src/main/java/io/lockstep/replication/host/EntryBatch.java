@@ -18,8 +18,9 @@ public record EntryBatch(long sequence, long round, byte[] entries) implements B
      * Reports that the entries of a batch are durable.
      *
      * @param refusedOrdinals the ascending ordinals, within the batch, of the entries that were ignored instead
+     * @param processId that of the sender's {@link io.lockstep.replication.raft.FencingToken}s
      */
-    public record Acknowledgement(long sequence, int[] refusedOrdinals) implements Message {}
+    public record Acknowledgement(long sequence, int[] refusedOrdinals, long processId) implements Message {}
 
     public static void writeEntry(ByteWriter output, int groupId, EntryView entry) {
         output.writeSignedVarLong(groupId);

@@ -97,7 +97,7 @@ final class EntryBatcher implements EntryChannel {
             if (batch.sequence == acknowledgement.sequence()) {
                 batches.remove();
                 inFlightBytes -= batch.byteCount;
-                runCallbacks(batch, acknowledgement.refusedOrdinals());
+                runCallbacks(batch, acknowledgement.refusedOrdinals(), acknowledgement.processId());
                 batch.callbacks.clear();
                 batch.indexes.clear();
                 spareBatches.add(batch);
@@ -114,14 +114,14 @@ final class EntryBatcher implements EntryChannel {
         }
     }
 
-    private static void runCallbacks(Batch batch, int[] refusedOrdinals) {
+    private static void runCallbacks(Batch batch, int[] refusedOrdinals, long processId) {
         int refusedCount = 0;
         for (int ordinal = 0; ordinal < batch.indexes.size(); ordinal++) {
             Callback callback = batch.callbacks.get(ordinal);
             if (refusedCount < refusedOrdinals.length && refusedOrdinals[refusedCount] == ordinal) {
                 refusedCount++;
                 callback.onEntryRefused(batch.indexes.getLong(ordinal));
-            } else {
+            } else if (callback.acceptsResponseFrom(processId)) {
                 callback.onEntryDurable(batch.indexes.getLong(ordinal));
             }
         }

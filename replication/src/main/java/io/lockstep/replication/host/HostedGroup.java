@@ -12,11 +12,13 @@ import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.replication.ReplicatedGroup.ReadIndexCallback;
 import io.lockstep.replication.StateMachine;
 import io.lockstep.replication.raft.EntryChannel;
+import io.lockstep.replication.raft.FencingToken;
 import io.lockstep.replication.raft.Leader;
 import io.lockstep.replication.raft.RaftMessage;
 import io.lockstep.replication.raft.RaftMessage.SnapshotChunk;
 import io.lockstep.replication.raft.RaftMessage.SnapshotRequest;
 import io.lockstep.replication.raft.RaftReplica;
+import io.lockstep.replication.raft.RecoveryRecord;
 import io.lockstep.replication.raft.ReplicaListener;
 import io.lockstep.replication.raft.ReplicaState;
 import io.lockstep.replication.wal.GroupLog;
@@ -55,6 +57,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     HostedGroup(
             RaftHost host,
             GroupLog log,
+            RecoveryRecord.Store recoveryStore,
             List<Integer> knownVoters,
             LogPosition appliedPosition,
             StateMachine stateMachine) {
@@ -62,11 +65,19 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         this.log = log;
         this.stateMachine = stateMachine;
         this.state = new ReplicaState(
-                log.groupId(), host.nodeId(), knownVoters, host.options().lostNodeIds(), log, host.random(), this);
+                log.groupId(),
+                host.nodeId(),
+                knownVoters,
+                host.getLostNodeIds(),
+                host.getProcessId(),
+                recoveryStore,
+                log,
+                host.random(),
+                this);
         this.replica = new RaftReplica(state);
         this.applier = new EntryApplier(log, stateMachine, appliedPosition, this::markChanged);
         this.snapshotSender = new SnapshotSender(host, state, stateMachine, applier);
-        this.snapshotReceiver = new SnapshotReceiver(host, log, replica, stateMachine, applier);
+        this.snapshotReceiver = new SnapshotReceiver(host, state, log, replica, stateMachine, applier);
     }
 
     void start(List<Integer> requiredNodeIds) {
@@ -74,6 +85,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         boolean logHoldsState = state.markCommitted(applier.appliedPosition());
         if (host.options().acceptDataLoss()) {
             log.markRepaired();
+            state.setExpectsEmptyLog(log.lastIndex() == 0);
             if (!logHoldsState) {
                 replica.onSnapshotInstalled(applier.appliedPosition(), state.latestMembership());
             }
@@ -113,11 +125,18 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         markChanged();
     }
 
-    void onMessage(int senderId, RaftMessage message) {
+    void answerHeldQueries() {
+        replica.answerHeldQueries();
+    }
+
+    void onMessage(int senderId, List<FencingToken> senderTokens, RaftMessage message) {
+        if (state.getLostNodeIds().contains(senderId)) {
+            return;
+        }
         switch (message) {
             case SnapshotRequest request -> snapshotSender.onRequest(senderId, request);
             case SnapshotChunk chunk -> snapshotReceiver.onChunk(chunk);
-            default -> replica.onMessage(senderId, message);
+            default -> replica.onMessage(senderId, senderTokens, message);
         }
         markChanged();
     }
@@ -142,7 +161,15 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         }
         applier.applyUpTo(Math.min(state.commitIndex(), durableIndex));
         long appliedIndex = applier.appliedIndex();
-        caughtUp = isStateUsable() && (caughtUp || (replica.isCaughtUp(appliedIndex) && areLostNodesRemoved()));
+        if (!state.getLostNodeIds().isEmpty() && replica.isCaughtUp(appliedIndex) && areLostNodesRemoved()) {
+            state.clearLostNodeIds();
+        }
+        caughtUp = isStateUsable()
+                && replica.hasRecovered()
+                && (caughtUp
+                        || (replica.isCaughtUp(appliedIndex)
+                                && commitIndex() > 0
+                                && state.getLostNodeIds().isEmpty()));
         if (!closed && leader != null) {
             if (!leading && leader.acceptsProposals(appliedIndex)) {
                 leading = true;
@@ -317,7 +344,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     public void send(int nodeId, RaftMessage message) {
         if (!closed) {
             publishVoterTerm();
-            host.send(nodeId, message);
+            host.send(nodeId, state, message);
         }
     }
 
@@ -382,14 +409,13 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
 
     /** Until then, a start without the operator's override would wait for them again. */
     private boolean areLostNodesRemoved() {
-        return commitIndex() > 0
-                && Collections.disjoint(
-                        membership().listNodeIds(), host.options().lostNodeIds());
+        return appliedPosition().term() == state.term()
+                && Collections.disjoint(membership().listNodeIds(), state.getLostNodeIds());
     }
 
     /** Must precede every message, because a vote makes the earlier term useless as a confirmation of its leader. */
     private void publishVoterTerm() {
-        long term = !closed && replica.hasRecovered() ? state.term() : 0;
+        long term = !closed && replica.hasRecovered() ? state.computeVoterTerm(host.nodeId()) : 0;
         if (term != publishedVoterTerm) {
             publishedVoterTerm = term;
             host.publishVoterTerm(log.groupId(), term);

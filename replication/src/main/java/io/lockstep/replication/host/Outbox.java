@@ -1,6 +1,7 @@
 package io.lockstep.replication.host;
 
 import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.raft.FencingToken;
 import io.lockstep.replication.raft.RaftMessage;
 import io.lockstep.replication.raft.RaftMessage.Append;
 import io.lockstep.replication.raft.RaftMessage.CopyResponse;
@@ -30,6 +31,7 @@ final class Outbox {
 
     private static final class PendingBatch {
         final List<RaftMessage> messages = new ArrayList<>();
+        final Map<Integer, List<FencingToken>> tokensByGroupId = new LinkedHashMap<>();
         long payloadBytes;
     }
 
@@ -68,7 +70,7 @@ final class Outbox {
         batchers.values().forEach(EntryBatcher::tick);
     }
 
-    void add(int nodeId, RaftMessage message) {
+    void add(int nodeId, List<FencingToken> tokens, RaftMessage message) {
         Address peer = getPeer(nodeId, message.groupId());
         long payloadBytes = switch (message) {
             case Append append -> sumPayloadBytes(append.entries());
@@ -76,12 +78,18 @@ final class Outbox {
             case SnapshotChunk chunk -> chunk.bytes().length;
             default -> 0;
         };
-        if (payloadBytes >= MAX_BATCH_BYTES && batches.containsKey(peer)) {
-            // A peer that lacks the memory for this message must not drop the heartbeats of other groups with it.
+        PendingBatch earlier = batches.get(peer);
+        // A peer that lacks the memory for a large message must not drop the heartbeats of other groups with it.
+        if (earlier != null
+                && (payloadBytes >= MAX_BATCH_BYTES
+                        || !earlier.tokensByGroupId
+                                .getOrDefault(message.groupId(), tokens)
+                                .equals(tokens))) {
             sendBatch(peer, batches.remove(peer));
         }
         PendingBatch batch = batches.computeIfAbsent(peer, _ -> new PendingBatch());
         batch.messages.add(message);
+        batch.tokensByGroupId.put(message.groupId(), tokens);
         batch.payloadBytes += payloadBytes;
         if (batch.payloadBytes >= MAX_BATCH_BYTES) {
             batches.remove(peer);
@@ -108,7 +116,7 @@ final class Outbox {
     private void sendBatch(Address peer, PendingBatch batch) {
         // A heartbeat names the last entry that was sent, so it must not overtake it.
         flushEntries();
-        endpoint.send(peer, new RaftBatch(batch.messages, round.getAsLong()));
+        endpoint.send(peer, new RaftBatch(batch.messages, round.getAsLong(), batch.tokensByGroupId));
     }
 
     private static long sumPayloadBytes(List<LogEntry> entries) {

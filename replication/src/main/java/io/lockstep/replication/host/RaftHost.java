@@ -12,6 +12,7 @@ import io.lockstep.replication.raft.EntryChannel;
 import io.lockstep.replication.raft.RaftMessage;
 import io.lockstep.replication.raft.RaftMessage.RecoveryQuery;
 import io.lockstep.replication.raft.RaftTiming;
+import io.lockstep.replication.raft.ReplicaState;
 import io.lockstep.replication.wal.WriteAheadLog;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Cancellable;
@@ -51,6 +52,8 @@ public final class RaftHost implements ReplicationHost {
     private final EventLoop loop;
     private final ReplicationOptions options;
     private final WriteAheadLog wal;
+    private final RecoveryFile recoveryFile;
+    private final long processId;
     private final Endpoint endpoint;
     private final Outbox outbox;
     private final Int2ObjectMap<HostedGroup> groups = new Int2ObjectLinkedOpenHashMap<>();
@@ -78,6 +81,8 @@ public final class RaftHost implements ReplicationHost {
         this.loop = runtime.loop(address.lane());
         this.options = options;
         this.wal = WriteAheadLog.open(runtime, address.lane(), options);
+        this.recoveryFile = new RecoveryFile(runtime, address.lane(), this::onRecoveryRecordDurable);
+        this.processId = loop.random().nextLong(1, Long.MAX_VALUE);
         this.scheduler = new GroupCommitScheduler(loop.nowNanos());
         this.sampler = new ProposalSampler(loop, runtime.metrics());
         this.endpoint = runtime.network().bind(address, this::onMessage);
@@ -109,7 +114,13 @@ public final class RaftHost implements ReplicationHost {
             LogPosition appliedPosition,
             StateMachine stateMachine) {
         checkState(!groups.containsKey(groupId), "group %s is already added", groupId);
-        HostedGroup group = new HostedGroup(this, wal.openGroup(groupId), knownVoters, appliedPosition, stateMachine);
+        HostedGroup group = new HostedGroup(
+                this,
+                wal.openGroup(groupId),
+                recoveryFile.openGroup(groupId),
+                knownVoters,
+                appliedPosition,
+                stateMachine);
         groups.put(groupId, group);
         if (recoveryFinished && !knownVoters.contains(nodeId())) {
             joiningGroupIds.add(groupId);
@@ -215,6 +226,15 @@ public final class RaftHost implements ReplicationHost {
         return address.nodeId();
     }
 
+    long getProcessId() {
+        return processId;
+    }
+
+    /** Returns the nodes that a group which is added now must remove. */
+    List<Integer> getLostNodeIds() {
+        return recoveryFinished ? List.of() : options.lostNodeIds();
+    }
+
     RandomGenerator random() {
         return loop.random();
     }
@@ -231,8 +251,8 @@ public final class RaftHost implements ReplicationHost {
         return snapshotPermits;
     }
 
-    void send(int destinationId, RaftMessage message) {
-        outbox.add(destinationId, message);
+    void send(int destinationId, ReplicaState sender, RaftMessage message) {
+        outbox.add(destinationId, sender.listTokens(), message);
         schedulePass();
     }
 
@@ -245,10 +265,14 @@ public final class RaftHost implements ReplicationHost {
         schedulePass();
     }
 
-    private void onMessage(Address sender, Message message) {
-        if (options.lostNodeIds().contains(sender.nodeId())) {
-            return;
+    private void onRecoveryRecordDurable(int groupId) {
+        HostedGroup group = groups.get(groupId);
+        if (group != null) {
+            group.answerHeldQueries();
         }
+    }
+
+    private void onMessage(Address sender, Message message) {
         switch (message) {
             case EntryBatch batch -> appendEntries(sender, batch);
             case EntryBatch.Acknowledgement acknowledgement -> outbox.onAcknowledgement(sender, acknowledgement);
@@ -269,7 +293,7 @@ public final class RaftHost implements ReplicationHost {
                 refusedOrdinals.add(entryCount);
             }
         }
-        var acknowledgement = new EntryBatch.Acknowledgement(batch.sequence(), refusedOrdinals.toIntArray());
+        var acknowledgement = new EntryBatch.Acknowledgement(batch.sequence(), refusedOrdinals.toIntArray(), processId);
         if (refusedOrdinals.size() == entryCount) {
             endpoint.send(sender, acknowledgement);
         } else {
@@ -286,7 +310,8 @@ public final class RaftHost implements ReplicationHost {
                     && !append.entries().isEmpty();
             HostedGroup group = groups.get(message.groupId());
             if (group != null) {
-                group.onMessage(sender.nodeId(), message);
+                group.onMessage(
+                        sender.nodeId(), batch.tokensByGroupId().getOrDefault(message.groupId(), List.of()), message);
             } else if (message instanceof RecoveryQuery) {
                 unansweredGroupIds.add(message.groupId());
             }

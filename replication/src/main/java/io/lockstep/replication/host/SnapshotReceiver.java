@@ -9,6 +9,7 @@ import io.lockstep.replication.StateMachine;
 import io.lockstep.replication.raft.RaftMessage.SnapshotChunk;
 import io.lockstep.replication.raft.RaftMessage.SnapshotRequest;
 import io.lockstep.replication.raft.RaftReplica;
+import io.lockstep.replication.raft.ReplicaState;
 import io.lockstep.replication.wal.GroupLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,6 +26,7 @@ final class SnapshotReceiver {
     private static final int CHUNK_TIMEOUT_TICKS = 50;
 
     private final RaftHost host;
+    private final ReplicaState state;
     private final GroupLog log;
     private final RaftReplica replica;
     private final StateMachine stateMachine;
@@ -40,8 +42,14 @@ final class SnapshotReceiver {
     private boolean closed;
 
     SnapshotReceiver(
-            RaftHost host, GroupLog log, RaftReplica replica, StateMachine stateMachine, EntryApplier applier) {
+            RaftHost host,
+            ReplicaState state,
+            GroupLog log,
+            RaftReplica replica,
+            StateMachine stateMachine,
+            EntryApplier applier) {
         this.host = host;
+        this.state = state;
         this.log = log;
         this.replica = replica;
         this.stateMachine = stateMachine;
@@ -63,7 +71,7 @@ final class SnapshotReceiver {
         if (++silentTicks > (writer == null ? FIRST_CHUNK_TIMEOUT_TICKS : CHUNK_TIMEOUT_TICKS)) {
             abortTransfer();
         } else if (silentTicks % RETRY_TICKS == 0) {
-            host.send(sourceId, request);
+            host.send(sourceId, state, request);
         }
     }
 
@@ -131,7 +139,7 @@ final class SnapshotReceiver {
     private void requestChunk(long transferId, long chunkIndex) {
         silentTicks = 0;
         request = new SnapshotRequest(log.groupId(), transferId, chunkIndex, getMinimumPosition());
-        host.send(sourceId, request);
+        host.send(sourceId, state, request);
     }
 
     private void abortTransfer() {

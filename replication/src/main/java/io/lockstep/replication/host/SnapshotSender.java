@@ -81,7 +81,7 @@ final class SnapshotSender {
             idleTicks = 0;
             long nextChunkIndex = sentChunk == null ? 0 : sentChunk.chunkIndex() + 1;
             if (sentChunk != null && request.chunkIndex() == sentChunk.chunkIndex()) {
-                host.send(receiverId, sentChunk);
+                host.send(receiverId, state, sentChunk);
             } else if (!reading && request.chunkIndex() == nextChunkIndex) {
                 reading = true;
                 reader.readChunk((bytes, last) -> onChunkRead(new SnapshotChunk(
@@ -110,7 +110,7 @@ final class SnapshotSender {
                 reader.close();
             } else {
                 sentChunk = chunk;
-                host.send(receiverId, chunk);
+                host.send(receiverId, state, chunk);
             }
         }
     }

@@ -40,6 +40,11 @@ final class Election {
         }
     }
 
+    /** The process that replaced {@code voter} may vote in this term again, without having asked this candidate. */
+    void discardVote(int voter) {
+        grantingVoters.remove(voter);
+    }
+
     boolean isWon() {
         return state.log.isHardStateDurable() && ReplicaState.isMajority(state.voters(), grantingVoters::contains);
     }

@@ -14,6 +14,9 @@ public interface EntryChannel {
 
     /** Receives the peer's response to the entry at {@code index}. */
     interface Callback {
+        /** Returns false if the process {@code processId} is fenced, so that its response must be ignored. */
+        boolean acceptsResponseFrom(long processId);
+
         /** Stands for an {@link RaftMessage.AppendAccepted} whose durable prefix ends at {@code index}. */
         void onEntryDurable(long index);
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * EntryChannel} that all groups share. Otherwise they are pipelined in appends, within a byte window. After a rejection
  * the leader probes with empty appends until it has found the end of the matching prefix.
  */
-final class FollowerProgress implements EntryChannel.Callback {
+final class FollowerProgress {
     static final int MAX_APPEND_BYTES = 128 << 10;
 
     /** Small, because all groups of a node share one connection to the follower. */
@@ -35,6 +35,7 @@ final class FollowerProgress implements EntryChannel.Callback {
     /** Null from a refusal until the next tick, so that appends handle whatever state the follower is in. */
     private @Nullable EntryChannel channel;
 
+    private ChannelCallback channelCallback;
     private int bytesWithoutCommitIndex;
     private long inFlightBytes;
     private long nextIndex;
@@ -61,6 +62,7 @@ final class FollowerProgress implements EntryChannel.Callback {
         this.log = state.log;
         this.nodeId = nodeId;
         this.channel = state.listener.getEntryChannel(nodeId);
+        this.channelCallback = new ChannelCallback();
         this.nextIndex = log.lastIndex() + 1;
         this.commitIndexAtLastTick = state.commitIndex();
         this.caughtUpIndex = state.commitIndex();
@@ -164,22 +166,9 @@ final class FollowerProgress implements EntryChannel.Callback {
         heartbeatDue |= rejectedIndex > log.baseIndex();
     }
 
-    @Override
-    public void onEntryDurable(long index) {
-        matchIndex = Math.max(matchIndex, index);
-        if (!closed && (index > state.commitIndex() || transferTarget)) {
-            state.listener.onFollowerResponded();
-        }
-    }
-
-    @Override
-    public void onEntryRefused(long index) {
-        if (!closed && !probing && index > matchIndex && index < nextIndex) {
-            channel = null;
-            startProbing(index - 1);
-            heartbeatDue = true;
-            state.listener.onFollowerResponded();
-        }
+    /** Disregards the responses to all entries that the channel has carried so far. */
+    void onProcessReplaced() {
+        channelCallback = new ChannelCallback();
     }
 
     /** The channel must not overtake an append, and cannot name the term of the previous entry. */
@@ -190,7 +179,7 @@ final class FollowerProgress implements EntryChannel.Callback {
                 || inFlightBytes > 0
                 || !isResponsive()
                 || log.getTerm(nextIndex - 1) != state.term()
-                || !channel.trySend(state.groupId, log, nextIndex, this)) {
+                || !channel.trySend(state.groupId, log, nextIndex, channelCallback)) {
             return false;
         }
         bytesWithoutCommitIndex += log.getEntryBytes(nextIndex);
@@ -228,5 +217,33 @@ final class FollowerProgress implements EntryChannel.Callback {
         state.send(
                 nodeId,
                 new Append(state.groupId, state.term(), previous, atLogStart, entries, state.commitIndex(), readRound));
+    }
+
+    private final class ChannelCallback implements EntryChannel.Callback {
+        private final @Nullable FencingToken token = state.findToken(nodeId);
+
+        @Override
+        public boolean acceptsResponseFrom(long processId) {
+            return processId == FencingToken.NO_PROCESS_ID
+                    || (equals(channelCallback) && token != null && token.processId() == processId);
+        }
+
+        @Override
+        public void onEntryDurable(long index) {
+            matchIndex = Math.max(matchIndex, index);
+            if (!closed && (index > state.commitIndex() || transferTarget)) {
+                state.listener.onFollowerResponded();
+            }
+        }
+
+        @Override
+        public void onEntryRefused(long index) {
+            if (!closed && !probing && index > matchIndex && index < nextIndex) {
+                channel = null;
+                startProbing(index - 1);
+                heartbeatDue = true;
+                state.listener.onFollowerResponded();
+            }
+        }
     }
 }

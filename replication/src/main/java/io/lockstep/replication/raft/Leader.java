@@ -73,7 +73,8 @@ public final class Leader {
 
     /** Returns whether {@code nodeId}, by being in {@code term}, has shown that no later term had a leader then. */
     public boolean formsQuorumWith(int nodeId, long term) {
-        return term == state.term()
+        return term != 0
+                && term == state.computeVoterTerm(nodeId)
                 && ReplicaState.isMajority(state.voters(), voter -> voter == state.nodeId || voter == nodeId);
     }
 
@@ -187,6 +188,13 @@ public final class Leader {
         FollowerProgress follower = followers.get(senderId);
         if (follower != null) {
             follower.onRejected(rejected);
+        }
+    }
+
+    void onProcessReplaced(int nodeId) {
+        FollowerProgress follower = followers.get(nodeId);
+        if (follower != null) {
+            follower.onProcessReplaced();
         }
     }
 

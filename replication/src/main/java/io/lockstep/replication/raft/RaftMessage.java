@@ -61,8 +61,13 @@ public sealed interface RaftMessage {
     /** Tells the target of a leadership transfer to campaign at once. */
     record TimeoutNow(int groupId, long term) implements TermMessage {}
 
-    /** The query of the restart rule. The incarnation and the pass together are its nonce. */
-    record RecoveryQuery(int groupId, long incarnation, long pass, boolean barrierRequested) implements RaftMessage {}
+    /**
+     * The query of the restart rule. The incarnation and the pass together are its nonce.
+     *
+     * @param createsGroup whether every member reported an empty log in the previous pass
+     */
+    record RecoveryQuery(int groupId, long incarnation, long pass, boolean barrierRequested, boolean createsGroup)
+            implements RaftMessage {}
 
     /**
      * Answers {@code query}.
@@ -70,6 +75,7 @@ public sealed interface RaftMessage {
      * @param lastPosition includes entries that are not fsynced yet
      * @param membership the last one in the sender's log, or null if that is empty
      * @param knownVoters who the sender's node believes the voters are; empty once the sender has recovered
+     * @param logMissing whether the log is empty without {@link RecoveryRecord#expectsEmptyLog}
      * @param barrier a no-op that the sender, as leader, appended after this incarnation's query and has committed
      */
     record RecoveryReply(
@@ -81,6 +87,7 @@ public sealed interface RaftMessage {
             @Nullable Membership membership,
             List<Integer> knownVoters,
             boolean logDamaged,
+            boolean logMissing,
             @Nullable LogPosition barrier)
             implements RaftMessage {}
 

@@ -87,6 +87,9 @@ public final class RaftReplica {
     }
 
     public void tick() {
+        if (log.durableIndex() > 0) {
+            state.setExpectsEmptyLog(false);
+        }
         follower.tick();
         recovery.tick();
         copier.tick();
@@ -113,6 +116,11 @@ public final class RaftReplica {
         checkElectionResult();
     }
 
+    /** Signals that the {@link RecoveryRecord} has become durable. */
+    public void answerHeldQueries() {
+        recovery.answerHeldQueries();
+    }
+
     /** Signals that the state machine is about to lose its state. The replica must not lead. */
     public void cancelElection() {
         election = null;
@@ -137,8 +145,44 @@ public final class RaftReplica {
         return recovery.isComplete() && follower.tryAppendNext(senderId, entry);
     }
 
-    public void onMessage(int senderId, RaftMessage message) {
+    /** {@code senderTokens} are the sender's {@link ReplicaState#listTokens}; a release without fencing has none. */
+    public void onMessage(int senderId, List<FencingToken> senderTokens, RaftMessage message) {
+        boolean isSenderFenced = false;
+        for (FencingToken token : senderTokens) {
+            FencingToken known = state.findToken(token.nodeId());
+            if (token.supersedes(known)) {
+                state.saveToken(token);
+                fenceEarlierProcess(token.nodeId());
+            } else if (token.nodeId() == senderId) {
+                isSenderFenced = !token.equals(known);
+            }
+        }
         recovery.addContact(senderId);
+        if (!isSenderFenced) {
+            dispatchMessage(senderId, message);
+        } else if (message instanceof RecoveryQuery query) {
+            // The tokens of the reply make the sender start again with a higher one.
+            recovery.answerQuery(senderId, query, null);
+        }
+    }
+
+    private void fenceEarlierProcess(int nodeId) {
+        if (nodeId == state.nodeId) {
+            // The other process may have voted and acknowledged, so this replica's log is now like an old disk.
+            becomeFollower();
+            follower.forgetLeader();
+            state.startIncarnation();
+            recovery.restart();
+        } else if (leader != null) {
+            leader.onProcessReplaced(nodeId);
+        } else if (election != null) {
+            election.discardVote(nodeId);
+        } else if (follower.leaderId() == nodeId) {
+            follower.forgetLeader();
+        }
+    }
+
+    private void dispatchMessage(int senderId, RaftMessage message) {
         switch (message) {
             case TermMessage termMessage -> {
                 if (recovery.hasFloor()) {

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** What all roles of one replica share: its identity, log, commit index and outgoing messages. */
 public final class ReplicaState {
@@ -20,14 +21,19 @@ public final class ReplicaState {
 
     final int groupId;
     final int nodeId;
-    final long incarnation;
+
     final RaftLog log;
     final RandomGenerator random;
     final ReplicaListener listener;
 
-    private final List<Integer> lostNodeIds;
+    private final long processId;
+    private final RecoveryRecord.Store recoveryStore;
     private final Queue<Runnable> heldSends = EvictingQueue.create(MAX_HELD_MESSAGES);
     private Membership knownMembership;
+    private List<Integer> lostNodeIds;
+
+    /** Changes with the {@link FencingToken}. */
+    long incarnation;
     /** Never decreases, and never exceeds the log's last index. */
     private long commitIndex;
 
@@ -43,19 +49,75 @@ public final class ReplicaState {
             int nodeId,
             List<Integer> knownVoters,
             List<Integer> lostNodeIds,
+            long processId,
+            RecoveryRecord.Store recoveryStore,
             RaftLog log,
             RandomGenerator random,
             ReplicaListener listener) {
         checkArgument(!knownVoters.isEmpty(), "knownVoters of group %s is empty", groupId);
         this.groupId = groupId;
         this.nodeId = nodeId;
-        this.incarnation = random.nextLong();
+        this.processId = processId;
+        this.recoveryStore = recoveryStore;
         this.knownMembership = Membership.ofVoters(knownVoters);
         this.lostNodeIds = lostNodeIds;
         this.log = log;
         this.random = random;
         this.listener = listener;
         this.commitIndex = log.baseIndex();
+        startIncarnation();
+    }
+
+    /** Takes a token that supersedes every known process of this node, and drops the unsent messages of the previous one. */
+    void startIncarnation() {
+        FencingToken previous = findToken(nodeId);
+        incarnation = random.nextLong();
+        heldSends.clear();
+        saveToken(new FencingToken(nodeId, previous == null ? 1 : previous.generation() + 1, processId));
+    }
+
+    /** Returns the tokens that accompany every message. That of this node is this replica's own. */
+    public List<FencingToken> listTokens() {
+        return recoveryStore.getRecord().tokens();
+    }
+
+    @Nullable
+    FencingToken findToken(int tokenNodeId) {
+        return recoveryStore.getRecord().findToken(tokenNodeId);
+    }
+
+    void saveToken(FencingToken token) {
+        recoveryStore.saveRecord(recoveryStore.getRecord().withToken(token));
+    }
+
+    /** Returns the current term, bound to the highest known process of {@code voterId}, or 0 if none is known. */
+    public long computeVoterTerm(int voterId) {
+        FencingToken token = findToken(voterId);
+        return token == null ? 0 : token.bindTerm(term());
+    }
+
+    /** Sets {@link RecoveryRecord#expectsEmptyLog}. */
+    public void setExpectsEmptyLog(boolean expectsEmptyLog) {
+        if (expectsEmptyLog != recoveryStore.getRecord().expectsEmptyLog()) {
+            recoveryStore.saveRecord(new RecoveryRecord(listTokens(), expectsEmptyLog));
+        }
+    }
+
+    boolean isLogMissing() {
+        return log.lastIndex() == 0 && !recoveryStore.getRecord().expectsEmptyLog();
+    }
+
+    boolean isRecoveryRecordDurable() {
+        return recoveryStore.isDurable();
+    }
+
+    public List<Integer> getLostNodeIds() {
+        return lostNodeIds;
+    }
+
+    /** Lets the replacements of the lost nodes use their ids. Call it once no membership in effect lists those. */
+    public void clearLostNodeIds() {
+        lostNodeIds = List.of();
     }
 
     /** Makes this replica hand over its leadership and decline transfers. It still campaigns after a timeout. */

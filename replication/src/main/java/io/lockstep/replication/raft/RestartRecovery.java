@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
  * covers its earlier votes and a log position, the floor, that covers its earlier acknowledgements. It acknowledges
  * nothing before it has a floor, and it neither votes nor campaigns before its durable log has reached it.
  *
+ * <p>The earlier process may still be running. A peer replies only once it has stored the asker's {@link FencingToken},
+ * and ignores that process from then on.
+ *
  * <p>See docs/replication.md for the rule and journal/restart-rule.md for the counterexamples to weaker ones.
  */
 final class RestartRecovery {
@@ -33,6 +36,7 @@ final class RestartRecovery {
     private final ReplicaState state;
     private final RaftLog log;
     private final Set<Integer> contacts = new TreeSet<>();
+    private final Map<Integer, RecoveryQuery> heldQueries = new TreeMap<>();
     private List<Integer> requiredNodeIds = List.of();
     private Map<Integer, RecoveryReply> replies = new TreeMap<>();
     private Map<Integer, RecoveryReply> previousPassReplies = Map.of();
@@ -41,6 +45,7 @@ final class RestartRecovery {
     private long pass;
     private long tickCount;
     private boolean querying;
+    private boolean createsGroup;
     private boolean damageReported;
     private boolean complete;
 
@@ -88,8 +93,17 @@ final class RestartRecovery {
         startRound();
     }
 
+    /** Applies the rule again, for a new incarnation. */
+    void restart() {
+        complete = false;
+        floor = null;
+        state.latestMembership().listNodeIds().forEach(this::addContact);
+        startRound();
+    }
+
     private void startRound() {
         querying = true;
+        createsGroup = false;
         replies.clear();
         startPass();
     }
@@ -112,14 +126,26 @@ final class RestartRecovery {
     }
 
     void answerQuery(int senderId, RecoveryQuery query, @Nullable LogPosition barrier) {
-        state.listener.send(senderId, createReply(query, barrier));
+        if (query.createsGroup() && log.lastIndex() == 0) {
+            state.setExpectsEmptyLog(true);
+        }
+        if (state.isRecoveryRecordDurable()) {
+            state.listener.send(senderId, createReply(query, barrier));
+        } else {
+            heldQueries.put(senderId, query);
+        }
+    }
+
+    void answerHeldQueries() {
+        heldQueries.forEach((senderId, query) -> state.listener.send(senderId, createReply(query, null)));
+        heldQueries.clear();
     }
 
     void onReply(int senderId, RecoveryReply reply) {
         if (!querying || reply.query().incarnation() != state.incarnation) {
             return;
         }
-        if (reply.barrier() != null) {
+        if (reply.barrier() != null && hasFencingMajority(senderId, reply)) {
             adoptFloor(reply.barrier().term(), reply.barrier(), senderId);
         } else if (reply.query().pass() == pass) {
             if (reply.membership() != null) {
@@ -142,6 +168,16 @@ final class RestartRecovery {
         }
     }
 
+    /** Returns whether a majority of other voters stored this replica's token before any term after the leader's. */
+    private boolean hasFencingMajority(int leaderId, RecoveryReply leaderReply) {
+        List<Integer> voters =
+                state.excludeLostNodes(requireNonNull(leaderReply.membership()).voters());
+        return ReplicaState.isMajority(voters, voter -> {
+            RecoveryReply reply = voter == leaderId ? leaderReply : replies.get(voter);
+            return voter != state.nodeId && reply != null && reply.term() <= leaderReply.term();
+        });
+    }
+
     private void startPass() {
         pass++;
         previousPassReplies = replies;
@@ -161,11 +197,12 @@ final class RestartRecovery {
                 Comparator.comparing(entry -> entry.getValue().lastPosition()));
         Membership membership = Objects.requireNonNullElse(best.getValue().membership(), state.knownMembership());
         List<Integer> memberIds = state.excludeLostNodes(membership.listNodeIds());
+        boolean isEmpty = best.getValue().lastPosition().index() == 0;
         if (!replies.keySet().containsAll(memberIds)
                 || !replies.keySet().containsAll(requiredNodeIds)
                 || !haveKnownVotersReplied(state.nodeId)
                 || !memberIds.stream().allMatch(this::haveKnownVotersReplied)
-                || isMajorityDamaged(membership)) {
+                || isMajorityDamaged(membership, isEmpty)) {
             return;
         }
         if (memberIds.stream().allMatch(this::hasRepliedTwiceFromOneIncarnation)) {
@@ -175,6 +212,7 @@ final class RestartRecovery {
                     .orElseThrow();
             adoptFloor(term, best.getValue().lastPosition(), best.getKey());
         } else {
+            createsGroup = isEmpty;
             startPass();
         }
     }
@@ -195,14 +233,15 @@ final class RestartRecovery {
                 && earlier.incarnation() == requireNonNull(replies.get(nodeId)).incarnation();
     }
 
-    private boolean isMajorityDamaged(Membership membership) {
-        Set<Integer> damagedIds =
-                Maps.filterValues(replies, RecoveryReply::logDamaged).keySet();
+    private boolean isMajorityDamaged(Membership membership, boolean areAllLogsEmpty) {
+        Set<Integer> damagedIds = Maps.filterValues(
+                        replies, reply -> reply.logDamaged() || (reply.logMissing() && !areAllLogsEmpty))
+                .keySet();
         boolean damaged = ReplicaState.isMajority(membership.voters(), damagedIds::contains);
         if (damaged && !damageReported) {
             damageReported = true;
             LOG.error(
-                    "{} refuses to recover: the logs of nodes {} are corrupt, so acknowledged writes may be lost."
+                    "{} refuses to recover: the logs of nodes {} are corrupt or missing, so acknowledged writes may be lost."
                             + " Restore a backup, or see --unsafe-accept-data-loss in docs/replication.md",
                     state,
                     damagedIds);
@@ -229,7 +268,7 @@ final class RestartRecovery {
 
     private RecoveryQuery createQuery() {
         boolean barrierRequested = floor == null && tickCount >= RaftTiming.RECOVERY_RETRY_TICKS;
-        return new RecoveryQuery(state.groupId, state.incarnation, pass, barrierRequested);
+        return new RecoveryQuery(state.groupId, state.incarnation, pass, barrierRequested, createsGroup);
     }
 
     private RecoveryReply createReply(RecoveryQuery query, @Nullable LogPosition barrier) {
@@ -242,6 +281,7 @@ final class RestartRecovery {
                 log.findMembership(log.lastIndex()),
                 complete ? List.of() : state.knownMembership().voters(),
                 log.isDamaged(),
+                state.isLogMissing(),
                 barrier);
     }
 }

@@ -1,7 +1,7 @@
 package io.lockstep.storage.block;
 
 import io.lockstep.runtime.Disk;
-import io.lockstep.storage.RecordFiles;
+import io.lockstep.runtime.codec.RecordFiles;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;

@@ -9,7 +9,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.runtime.codec.EncodedAs;
-import io.lockstep.storage.RecordFiles;
+import io.lockstep.runtime.codec.RecordFiles;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;

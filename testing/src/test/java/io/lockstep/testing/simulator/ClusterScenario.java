@@ -30,6 +30,11 @@ final class ClusterScenario {
         workload = new ShopWorkload(cluster);
     }
 
+    ClusterScenario enableDuplicateProcesses() {
+        workload.faults.enableDuplicateProcesses();
+        return this;
+    }
+
     Result run() {
         cluster.startNodesAndWait();
         workload.createSchema();

@@ -29,6 +29,10 @@ public final class FaultSchedule {
         return timeScale;
     }
 
+    void enableDuplicateProcesses() {
+        injector.enableDuplicateProcesses();
+    }
+
     public Duration getDuration() {
         return FAULT_PHASE.multipliedBy(timeScale);
     }

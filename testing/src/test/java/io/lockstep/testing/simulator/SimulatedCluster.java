@@ -140,8 +140,20 @@ public final class SimulatedCluster {
     }
 
     void startNode(int nodeId) {
-        SimulatedNode machine = simulation.node(nodeId);
-        String host = "node" + nodeId + ".invalid";
+        nodes.put(nodeId, startProcess(simulation.node(nodeId)));
+    }
+
+    /** Returns the cause with which the process on {@code machine} stops. */
+    Throwable waitForHalt(SimulatedNode machine) {
+        List<Throwable> causes = new ArrayList<>();
+        machine.setHaltHandler(causes::add);
+        simulation.runUntil(() -> !causes.isEmpty(), RECOVERY_TIMEOUT);
+        return causes.getFirst();
+    }
+
+    Node startProcess(SimulatedNode machine) {
+        int nodeId = machine.nodeId();
+        String host = machine.getHostName();
         // The count is fixed for a disk, and differs among nodes.
         int shardLaneCount = 1 + nodeId * settings.shardCount() % 3;
         NodeDescriptor descriptor = new NodeDescriptor(
@@ -157,7 +169,7 @@ public final class SimulatedCluster {
                 tuning);
         NodeRuntime runtime = machine.start(simulation.random().nextInt(1, 5));
         try {
-            nodes.put(nodeId, Node.start(runtime, machine.stateStores(), config));
+            return Node.start(runtime, machine.stateStores(), config);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

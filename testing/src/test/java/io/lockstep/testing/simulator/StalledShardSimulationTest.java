@@ -76,7 +76,8 @@ class StalledShardSimulationTest {
                         batch.messages().stream()
                                 .filter(member -> member.groupId() != STALLED_SHARD_ID)
                                 .toList(),
-                        batch.round());
+                        batch.round(),
+                        batch.tokensByGroupId());
             case EntryBatch batch when shardDown -> readdressStalledEntries(batch);
             default -> message;
         };

@@ -3,6 +3,7 @@ package io.lockstep.runtime.system.peer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.PeerAdmission.Introduction;
 import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.system.peer.PeerProtocol.Hello;
 import io.lockstep.runtime.system.peer.PeerProtocol.Transcript;
@@ -17,6 +18,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.FixedLengthFrameDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** The acceptor's side of the handshake in {@link PeerProtocol}. It then hands over to a {@link PeerReceiver}. */
 final class PeerAcceptor extends SimpleChannelInboundHandler<ByteBuf> {
@@ -97,14 +99,30 @@ final class PeerAcceptor extends SimpleChannelInboundHandler<ByteBuf> {
                 transcript.version(),
                 version);
         timeout.cancel();
+        // A refused dialer gets the reply too, because it may have to stop.
+        byte[] reply = createReply(hello, transcript.dialerId());
+        Sockets.send(channel, PeerProtocol.createFrame(channel.alloc(), reply, 0, reply.length));
+        Introduction introduction = Objects.requireNonNullElse(transcript.introduction(), Introduction.NONE);
+        boolean isAtKnownAddress = transcript.dialerAddress().equals(network.findPeerAddress(transcript.dialerId()));
+        if (!network.tryAdmitPeer(channel, transcript.dialerId(), introduction, isAtKnownAddress)) {
+            return;
+        }
         network.setPeerAddress(transcript.dialerId(), transcript.dialerAddress());
         PeerReceiver receiver = new PeerReceiver(network, transcript.dialerId());
         receiver.setFirstMessageListener((sender, destination) ->
                 network.offerChannel(channel, transcript.dialerAddress(), sender, destination));
         channel.pipeline().replace(this, null, receiver);
         channel.pipeline().remove(LengthFieldBasedFrameDecoder.class);
-        byte[] proof = hello.signAsAcceptor(settings.secret());
-        Sockets.send(channel, PeerProtocol.createFrame(channel.alloc(), proof, 0, proof.length));
+    }
+
+    private byte[] createReply(Hello hello, int dialerId) {
+        if (version < PeerProtocol.INTRODUCTION_VERSION) {
+            return hello.signAsAcceptor(settings.secret(), new byte[0]);
+        }
+        byte[] introduction =
+                PeerProtocol.INTRODUCTION_CODEC.encode(network.getAdmission().createIntroduction(dialerId));
+        return PeerProtocol.WELCOME_CODEC.encode(
+                new PeerProtocol.Welcome(introduction, hello.signAsAcceptor(settings.secret(), introduction)));
     }
 
     @Override

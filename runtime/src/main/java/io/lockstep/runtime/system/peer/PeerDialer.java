@@ -1,5 +1,6 @@
 package io.lockstep.runtime.system.peer;
 
+import io.lockstep.runtime.PeerAdmission.Introduction;
 import io.lockstep.runtime.system.peer.PeerProtocol.Hello;
 import io.lockstep.runtime.system.peer.PeerProtocol.Transcript;
 import io.lockstep.runtime.system.transport.Sockets;
@@ -24,6 +25,7 @@ final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
     private final int lane;
     private final Runnable onAuthenticated;
     private boolean usesTls;
+    private int version;
     private @Nullable Hello hello;
 
     PeerDialer(PeerNetwork network, int peerId, int lane, Runnable onAuthenticated) {
@@ -49,22 +51,37 @@ final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
         if (hello == null) {
             sendHello(context, frame);
-        } else if (MessageDigest.isEqual(ByteBufUtil.getBytes(frame), hello.signAsAcceptor(settings.secret()))) {
-            context.pipeline().replace(this, null, new PeerReceiver(network, peerId));
-            context.pipeline().remove(LengthFieldBasedFrameDecoder.class);
-            onAuthenticated.run();
         } else {
+            authenticate(context, hello, ByteBufUtil.getBytes(frame));
+        }
+    }
+
+    private void authenticate(ChannelHandlerContext context, Hello sentHello, byte[] reply) {
+        boolean hasIntroduction = version >= PeerProtocol.INTRODUCTION_VERSION;
+        PeerProtocol.Welcome welcome = hasIntroduction
+                ? PeerProtocol.WELCOME_CODEC.decode(reply)
+                : new PeerProtocol.Welcome(new byte[0], reply);
+        if (!MessageDigest.isEqual(
+                welcome.proof(), sentHello.signAsAcceptor(settings.secret(), welcome.introduction()))) {
             LOG.warn(
                     "Node {} at {} does not have this cluster's secret",
                     peerId,
                     context.channel().remoteAddress());
             Sockets.close(context.channel());
+            return;
+        }
+        Introduction introduction =
+                hasIntroduction ? PeerProtocol.INTRODUCTION_CODEC.decode(welcome.introduction()) : Introduction.NONE;
+        if (network.tryAdmitPeer(context.channel(), peerId, introduction, /* isAtKnownAddress= */ true)) {
+            context.pipeline().replace(this, null, new PeerReceiver(network, peerId));
+            context.pipeline().remove(LengthFieldBasedFrameDecoder.class);
+            onAuthenticated.run();
         }
     }
 
     private void sendHello(ChannelHandlerContext context, ByteBuf challenge) {
         // The acceptor reports a peer without a common version, and sends it no challenge.
-        int version = PeerProtocol.readVersions(challenge)
+        version = PeerProtocol.readVersions(challenge)
                 .findHighestCommon(settings.versions())
                 .orElseThrow();
         byte[] acceptorNonce = ByteBufUtil.getBytes(challenge);
@@ -82,7 +99,8 @@ final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
                 PeerProtocol.createNonce(),
                 peerId,
                 acceptorNonce,
-                version);
+                version,
+                network.getAdmission().createIntroduction(peerId));
         hello = Hello.sign(PeerProtocol.TRANSCRIPT_CODEC.encode(transcript), settings.secret());
         byte[] encoded = PeerProtocol.HELLO_CODEC.encode(hello);
         Sockets.send(context.channel(), PeerProtocol.createFrame(context.alloc(), encoded, 0, encoded.length));

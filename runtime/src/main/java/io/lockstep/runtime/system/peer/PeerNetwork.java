@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.lockstep.runtime.AbstractNetwork;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.PeerAdmission.Introduction;
 import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.runtime.system.transport.Sockets;
 import io.lockstep.runtime.system.transport.SystemEventLoop;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
@@ -37,12 +39,16 @@ public final class PeerNetwork extends AbstractNetwork {
 
     record Metrics(Counter sentFrames, Counter sentBytes, Counter droppedMessages) {}
 
+    private record AdmittedPeer(int nodeId, Introduction introduction) {}
+
     private final PeerSettings settings;
     private final List<SystemEventLoop> loops;
     private final Executor handshakeExecutor;
     private final Metrics metrics;
     private final LargeArrays largeArrays;
     private final Map<Integer, String> peerAddresses = new ConcurrentHashMap<>();
+    private final Map<Channel, AdmittedPeer> admittedPeers = new ConcurrentHashMap<>();
+    private final AtomicBoolean isAdmissionCheckScheduled = new AtomicBoolean();
     /** By the index of the loop that owns them, then by peer and lane. */
     private final List<Long2ObjectMap<PeerLink>> links = new ArrayList<>();
 
@@ -65,6 +71,7 @@ public final class PeerNetwork extends AbstractNetwork {
                 registry.counter("lockstep.peer.sent.bytes"),
                 registry.counter("lockstep.peer.dropped.messages"));
         loops.forEach(_ -> links.add(new Long2ObjectOpenHashMap<>()));
+        getAdmission().setChangeListener(this::scheduleAdmissionCheck);
     }
 
     public PeerSettings settings() {
@@ -141,6 +148,32 @@ public final class PeerNetwork extends AbstractNetwork {
             loop.runGuarded(() -> dispatch(sender, destination, message));
         } else {
             loop.execute(() -> dispatch(sender, destination, message));
+        }
+    }
+
+    /** Closes {@code channel} if {@link #getAdmission} refuses its peer, now or later. Returns whether it stays open. */
+    boolean tryAdmitPeer(Channel channel, int peerId, Introduction introduction, boolean isAtKnownAddress) {
+        getAdmission().receiveIntroduction(peerId, introduction, isAtKnownAddress);
+        AdmittedPeer peer = new AdmittedPeer(peerId, introduction);
+        admittedPeers.put(channel, peer);
+        channel.closeFuture().addListener(_ -> admittedPeers.remove(channel));
+        return checkAdmission(channel, peer);
+    }
+
+    private boolean checkAdmission(Channel channel, AdmittedPeer peer) {
+        String reason = getAdmission().findRefusalReason(peer.nodeId(), peer.introduction());
+        if (reason != null) {
+            rejectConnection(channel, new IllegalStateException(reason));
+        }
+        return reason == null;
+    }
+
+    private void scheduleAdmissionCheck() {
+        if (!isAdmissionCheckScheduled.getAndSet(true)) {
+            loop(0).execute(() -> {
+                isAdmissionCheckScheduled.set(false);
+                admittedPeers.forEach(this::checkAdmission);
+            });
         }
     }
 

@@ -2,9 +2,11 @@ package io.lockstep.runtime.system.peer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Bytes;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.PeerAdmission.Introduction;
 import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
@@ -15,6 +17,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The byte layout of a peer connection. The acceptor sends no message before it has received one.
@@ -24,7 +27,7 @@ import java.security.SecureRandom;
  * acceptor: lowest and highest version, nonce
  * ... TLS starts here, if flagged. All later data is in frames: length (int), content.
  * dialer:   {@link Hello}
- * acceptor: its proof
+ * acceptor: its proof; from version 5 on, within a {@link Welcome}
  * both:     frames of (destination lane and endpoint, source lane and endpoint, message)*
  * </pre>
  *
@@ -35,7 +38,8 @@ import java.security.SecureRandom;
  */
 final class PeerProtocol {
     static final int MAGIC = 0x4C4B5350;
-    static final VersionRange VERSIONS = new VersionRange(4, 4);
+    static final VersionRange VERSIONS = new VersionRange(4, 5);
+    static final int INTRODUCTION_VERSION = 5;
     static final int PREAMBLE_BYTES = 8;
     static final int ATTACHMENT_HEADER_BYTES = Integer.BYTES + 1;
     static final int NONCE_BYTES = 16;
@@ -46,6 +50,8 @@ final class PeerProtocol {
     static final Codec<Message> MESSAGE_CODEC = Codec.of(Message.class);
     static final Codec<Hello> HELLO_CODEC = Codec.of(Hello.class);
     static final Codec<Transcript> TRANSCRIPT_CODEC = Codec.of(Transcript.class);
+    static final Codec<Welcome> WELCOME_CODEC = Codec.of(Welcome.class);
+    static final Codec<Introduction> INTRODUCTION_CODEC = Codec.of(Introduction.class);
     private static final SecureRandom NONCE_SOURCE = new SecureRandom();
 
     /**
@@ -59,7 +65,8 @@ final class PeerProtocol {
             byte[] dialerNonce,
             int acceptorId,
             byte[] acceptorNonce,
-            int version) {}
+            int version,
+            @Nullable Introduction introduction) {}
 
     /** Holds the {@link Transcript} as it was signed, because the acceptor's release may encode it differently. */
     record Hello(byte[] transcript, byte[] proof) {
@@ -71,10 +78,13 @@ final class PeerProtocol {
             return MessageDigest.isEqual(proof, sign(transcript, secret).proof());
         }
 
-        byte[] signAsAcceptor(ClusterSecret secret) {
-            return secret.sign("acceptor", transcript);
+        byte[] signAsAcceptor(ClusterSecret secret, byte[] introduction) {
+            return secret.sign("acceptor", Bytes.concat(transcript, introduction));
         }
     }
+
+    /** The acceptor's encoded {@link Introduction}, and the proof that covers it. */
+    record Welcome(byte[] introduction, byte[] proof) {}
 
     private PeerProtocol() {}
 

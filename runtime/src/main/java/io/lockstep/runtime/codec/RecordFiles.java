@@ -1,4 +1,4 @@
-package io.lockstep.storage;
+package io.lockstep.runtime.codec;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -6,8 +6,6 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.DiskFile;
-import io.lockstep.runtime.codec.Checksums;
-import io.lockstep.runtime.codec.Codec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
