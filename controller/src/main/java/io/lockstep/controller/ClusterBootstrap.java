@@ -13,6 +13,7 @@ import java.util.List;
  * @param catalog used only when the cluster is created; it holds the first user
  * @param acceptDataLoss whether an operator has declared that committed log entries may be lost
  * @param lostNodeIds the nodes that the operator has declared permanently lost
+ * @param survivingNodeIds nodes that a forced recovery waits for even if no other survivor knows them
  */
 public record ClusterBootstrap(
         List<Integer> seedIds,
@@ -20,4 +21,5 @@ public record ClusterBootstrap(
         ClusterSettings settings,
         Catalog catalog,
         boolean acceptDataLoss,
-        List<Integer> lostNodeIds) {}
+        List<Integer> lostNodeIds,
+        List<Integer> survivingNodeIds) {}

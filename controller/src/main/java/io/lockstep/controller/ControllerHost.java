@@ -23,7 +23,6 @@ import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * The controller module's presence on every node: its membership in the cluster and, while the placement says so, a
@@ -33,6 +32,7 @@ public final class ControllerHost {
     private static final long MEMBERSHIP_CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
 
     private final NodeRuntime runtime;
+    private final SurvivorDiscovery discovery;
     private final ControllerReplica replica;
     private final ClusterMember member;
     private final RpcEndpoint rpc;
@@ -61,10 +61,9 @@ public final class ControllerHost {
         ReplicationHost replication = replicationHosts.getFirst();
         this.runtime = runtime;
         this.rpc = RpcEndpoint.bind(runtime.network(), Service.CONTROLLER.addressOn(runtime.nodeId()), this::onRequest);
-        this.replica = new ControllerReplica(runtime, replication, rpc, bootstrap);
-        List<Integer> contactIds = Stream.concat(bootstrap.seedIds().stream(), replica.listPossibleVoters().stream())
-                .toList();
-        this.member = new ClusterMember(runtime, replicationHosts, descriptor, contactIds, identity, () -> {
+        this.discovery = new SurvivorDiscovery(runtime, rpc, replicationHosts, bootstrap, descriptor, identity);
+        this.replica = new ControllerReplica(runtime, replication, rpc, bootstrap, discovery);
+        this.member = new ClusterMember(runtime, replicationHosts, descriptor, bootstrap.seedIds(), identity, () -> {
             replica.onNodeJoined();
 
             followPlacement();
@@ -83,7 +82,7 @@ public final class ControllerHost {
         List<Integer> voters = identity == null ? bootstrap.seedIds() : identity.controllerVoters();
         if (voters.contains(runtime.nodeId())
                 || replication.listStoredGroupIds().contains(GroupPlacement.CONTROLLER_GROUP_ID)) {
-            replica.start(voters);
+            startReplica(voters);
         }
         scheduleMembershipCheck(voters);
     }
@@ -134,7 +133,7 @@ public final class ControllerHost {
             if (member.hasJoined() && clusterView().isConnected()) {
                 followPlacement();
             } else if (queried) {
-                replica.start(
+                startReplica(
                         member.hasJoined()
                                 ? clusterView().metadata().controller().voters()
                                 : storedVoters);
@@ -143,10 +142,22 @@ public final class ControllerHost {
         });
     }
 
+    private void startReplica(List<Integer> knownVoters) {
+        if (member.hasJoined() || replica.isStarted()) {
+            replica.start(knownVoters, List.of());
+            return;
+        }
+        discovery.discoverSurvivors(List.of(), survivors -> {
+            List<Integer> holderIds = survivors.listHolderIds(GroupPlacement.CONTROLLER_GROUP_ID);
+            member.addContactIds(holderIds);
+            replica.start(knownVoters, holderIds);
+        });
+    }
+
     private void followPlacement() {
         GroupPlacement placement = clusterView().metadata().controller();
         if (placement.hostNodeIds().contains(runtime.nodeId())) {
-            replica.start(placement.voters());
+            replica.start(placement.voters(), placement.hostNodeIds());
         } else if (member.isIdentityStored()) {
             // Otherwise a restart would find an empty log and the old voters, and could recreate their group.
             replica.stop();
@@ -154,6 +165,14 @@ public final class ControllerHost {
     }
 
     private void onRequest(Address sender, Message request, Consumer<Message> responder) {
+        if (request instanceof SurvivorDiscovery.InventoryRequest inventoryRequest) {
+            ClusterMetadata metadata = member.hasJoined() ? clusterView().metadata() : replica.findMetadata();
+            discovery.answerRequest(sender.nodeId(), inventoryRequest, metadata, member.hasJoined(), responder);
+            return;
+        }
+        if (request instanceof FeedMessage.Join join && join.clusterId() != 0) {
+            discovery.addNode(sender.nodeId());
+        }
         if (replica.handleAsLeader(sender, request, responder)) {
             return;
         }

@@ -15,9 +15,7 @@ import io.lockstep.controller.state.HistoryRestart;
 import io.lockstep.controller.state.Ledger;
 import io.lockstep.controller.state.SnapshotTransfer;
 import io.lockstep.protocol.cluster.ClusterMetadata;
-import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.GroupPlacement;
-import io.lockstep.protocol.cluster.Role;
 import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
@@ -31,7 +29,6 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.PeerAdmission;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +43,7 @@ final class ControllerReplica implements StateMachine {
     private final ClusterBootstrap bootstrap;
     private final CheckpointStore checkpoints;
 
-    private final List<Integer> possibleVoterIds = new ArrayList<>();
+    private final SurvivorDiscovery discovery;
     private LogPosition appliedPosition = LogPosition.ZERO;
     private long lostLeadershipCount;
     private boolean checkpointScheduled;
@@ -57,8 +54,14 @@ final class ControllerReplica implements StateMachine {
     private @Nullable ClusterCreator creator;
     private @Nullable ControllerLeader leader;
 
-    ControllerReplica(NodeRuntime runtime, ReplicationHost replication, RpcEndpoint rpc, ClusterBootstrap bootstrap)
+    ControllerReplica(
+            NodeRuntime runtime,
+            ReplicationHost replication,
+            RpcEndpoint rpc,
+            ClusterBootstrap bootstrap,
+            SurvivorDiscovery discovery)
             throws IOException {
+        this.discovery = discovery;
 
         this.replication = replication;
         this.rpc = rpc;
@@ -70,27 +73,23 @@ final class ControllerReplica implements StateMachine {
         if (snapshot != null) {
             restore(snapshot.position(), snapshot);
         }
-        if (state != null && !bootstrap.lostNodeIds().isEmpty()) {
-            for (ClusterNode node : state.metadata().nodes().values()) {
-                if (node.hasRole(Role.CONTROLLER)) {
-                    possibleVoterIds.add(node.nodeId());
-                    runtime.network()
-                            .setPeerAddress(node.nodeId(), node.descriptor().peerAddress());
-                }
-            }
-        }
     }
 
-    void start(List<Integer> knownVoters) {
+    /** A forced recovery also waits for the replicas on {@code holderIds}. */
+    void start(List<Integer> knownVoters, List<Integer> holderIds) {
         if (group == null) {
             group = replication.addGroup(
-                    GroupPlacement.CONTROLLER_GROUP_ID, knownVoters, possibleVoterIds, appliedPosition, this);
+                    GroupPlacement.CONTROLLER_GROUP_ID, knownVoters, holderIds, appliedPosition, this);
         }
     }
 
-    /** Returns, in a forced recovery, the nodes that may have replaced this one as a voter while it was cut off. */
-    List<Integer> listPossibleVoters() {
-        return possibleVoterIds;
+    boolean isStarted() {
+        return group != null;
+    }
+
+    @Nullable
+    ClusterMetadata findMetadata() {
+        return state == null ? null : state.metadata();
     }
 
     boolean pollUnansweredQuery() {
@@ -109,6 +108,9 @@ final class ControllerReplica implements StateMachine {
     /** A leader admits nodes only after its own restart of the history, so no other leader must repeat it. */
     void onNodeJoined() {
         historyRestartPending = false;
+        if (!leading) {
+            discovery.cancel();
+        }
     }
 
     /** Returns false, without responding, if this replica does not lead. */
@@ -156,13 +158,24 @@ final class ControllerReplica implements StateMachine {
         if (state == null) {
             creator = new ClusterCreator(rpc.endpoint(), bootstrap, log);
         } else if (historyRestartPending) {
-            log.accept(
-                    HistoryRestart.createEntry(state, rpc.endpoint().address().nodeId(), bootstrap.lostNodeIds()));
+            restartHistory(state, log);
         } else if (CatalogUpgrade.isNeeded(state.metadata())) {
             leadAfterUpgrade(state, log);
         } else {
             leader = new ControllerLeader(rpc, replication, state, null, log);
         }
+    }
+
+    /** The log may name nodes that no survivor's checkpoint has. */
+    private void restartHistory(ControllerState committed, Consumer<ControllerEntry> log) {
+        long leadership = lostLeadershipCount;
+        discovery.discoverSurvivors(committed.metadata().nodes().values(), survivors -> {
+            if (leadership == lostLeadershipCount) {
+                discovery.markFinal();
+                log.accept(HistoryRestart.createEntry(
+                        committed, rpc.endpoint().address().nodeId(), bootstrap.lostNodeIds(), survivors));
+            }
+        });
     }
 
     /** No entry is proposed while the upgrade is planned, so {@code committed} stays as it is for this leadership. */

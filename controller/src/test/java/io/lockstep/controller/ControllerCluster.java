@@ -116,7 +116,8 @@ final class ControllerCluster {
 
     ControllerCluster(long seed, int nodeCount, ClusterSettings settings, IntFunction<List<Role>> rolesByNodeId) {
         this.simulation = new Simulation(seed);
-        this.bootstrap = new ClusterBootstrap(List.of(0, 1, 2), nodeCount, settings, Catalog.EMPTY, false, List.of());
+        this.bootstrap =
+                new ClusterBootstrap(List.of(0, 1, 2), nodeCount, settings, Catalog.EMPTY, false, List.of(), List.of());
         this.rolesByNodeId = rolesByNodeId;
         IntStream.range(0, nodeCount).forEach(this::startNode);
         runUntil(() -> members.size() == nodeCount);
@@ -136,7 +137,8 @@ final class ControllerCluster {
                         bootstrap.settings(),
                         bootstrap.catalog(),
                         true,
-                        lostNodeIds),
+                        lostNodeIds,
+                        List.of()),
                 REPLICATION_OPTIONS.withUnsafeAcceptDataLoss(lostNodeIds));
     }
 

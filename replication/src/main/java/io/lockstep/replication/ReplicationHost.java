@@ -22,7 +22,7 @@ public interface ReplicationHost {
     }
 
     /**
-     * Starts a replica whose recovery also needs the replies of {@code requiredNodeIds}. A forced recovery has no quorum
+     * Starts a replica whose forced recovery also needs the replies of {@code requiredNodeIds}. That has no quorum
      * that intersects later memberships, so it must ask every survivor that may have become a voter.
      */
     ReplicatedGroup addGroup(
@@ -52,6 +52,9 @@ public interface ReplicationHost {
 
     /** Returns the groups that have a log here. Add or remove each one, or its log is retained forever. */
     List<Integer> listStoredGroupIds();
+
+    /** Describes the logs here that are not empty, whether or not their groups are added. */
+    List<StoredLog> listStoredLogs();
 
     /** Returns whether, since the last call, a restarting peer has queried a group that is not added here. */
     boolean pollUnansweredQuery(int groupId);

@@ -62,7 +62,8 @@ public final class Node {
                 config.initialSettings(),
                 config.initialCatalog(),
                 config.replication().acceptDataLoss(),
-                config.replication().lostNodeIds());
+                config.replication().lostNodeIds(),
+                config.survivingNodeIds());
         ControllerHost.start(
                 runtime, node.shardLanes.replicationHosts(), bootstrap, config.descriptor(), node::startRoles);
         return node;

@@ -14,6 +14,7 @@ import java.util.List;
  * @param seedIds the initial voters of the controller
  * @param initialNodeCount how many nodes must have registered before shards are placed
  * @param initialCatalog holds the first user
+ * @param survivingNodeIds see {@link io.lockstep.controller.ClusterBootstrap}
  */
 public record NodeConfig(
         NodeDescriptor descriptor,
@@ -23,6 +24,7 @@ public record NodeConfig(
         Catalog initialCatalog,
         MemoryPlan.Shares memory,
         ReplicationOptions replication,
+        List<Integer> survivingNodeIds,
         TuningConfig tuning) {
     NodeConfig withShardLaneCount(int count) {
         return new NodeConfig(
@@ -33,6 +35,7 @@ public record NodeConfig(
                 initialCatalog,
                 memory,
                 replication,
+                survivingNodeIds,
                 tuning);
     }
 

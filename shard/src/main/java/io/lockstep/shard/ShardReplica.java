@@ -79,7 +79,8 @@ final class ShardReplica implements StateMachine {
         this.context = context;
         this.shardId = placement.groupId();
         this.state = context.store().takeState(shardId);
-        this.group = replication.addGroup(shardId, placement.voters(), state.appliedPosition(), this);
+        this.group = replication.addGroup(
+                shardId, placement.voters(), placement.hostNodeIds(), state.appliedPosition(), this);
         this.stream = new ChangeStream(loop, group, context.outbox());
         this.scans = new ScanService(loop, context.store(), context.writer(), context.undoBudget(), group, () -> state);
         group.setRetentionIndex(1);

@@ -1,7 +1,10 @@
 package io.lockstep.cli.node;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Joiner;
 import io.lockstep.replication.ReplicationOptions;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -19,6 +22,13 @@ public final class DataLossOption {
                     "LOSES ACKNOWLEDGED WRITES that only the lost nodes or corrupt logs held. Give it to every surviving node, for one start.")
     private @Nullable List<Integer> lostNodeIds;
 
+    @Option(
+            names = "--surviving-nodes",
+            split = ",",
+            paramLabel = "NODE_ID",
+            description = "With --" + NAME + ": wait for these nodes, even if they joined after this one was cut off.")
+    private @Nullable List<Integer> survivingNodeIds;
+
     public boolean isLost(int nodeId) {
         return lostNodeIds != null && lostNodeIds.contains(nodeId);
     }
@@ -27,8 +37,23 @@ public final class DataLossOption {
         if (lostNodeIds == null) {
             return List.of();
         }
-        return List.of(
+        List<String> arguments = new ArrayList<>();
+        arguments.add(
                 "--" + NAME + (lostNodeIds.isEmpty() ? "" : "=" + Joiner.on(',').join(lostNodeIds)));
+        listSurvivingNodeIds().forEach(nodeId -> arguments.add("--surviving-nodes=" + nodeId));
+        return arguments;
+    }
+
+    List<Integer> listSurvivingNodeIds() {
+        if (survivingNodeIds == null) {
+            return List.of();
+        }
+        checkArgument(
+                survivingNodeIds.stream().noneMatch(this::isLost),
+                "--surviving-nodes %s includes one of the lost nodes %s",
+                survivingNodeIds,
+                lostNodeIds);
+        return survivingNodeIds;
     }
 
     ReplicationOptions applyTo(ReplicationOptions options) {

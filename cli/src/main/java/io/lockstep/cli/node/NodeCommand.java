@@ -228,6 +228,7 @@ public final class NodeCommand implements Callable<Integer> {
                 memory.shares(),
                 dataLoss.applyTo(
                         ReplicationOptions.forMemoryBudget(memory.shares().replicationBytes())),
+                dataLoss.listSurvivingNodeIds(),
                 tuning.toConfig());
         PeerSettings peers = new PeerSettings(
                 nodeId,

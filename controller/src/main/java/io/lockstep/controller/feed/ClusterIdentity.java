@@ -2,6 +2,7 @@ package io.lockstep.controller.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.controller.state.HistoryRestart;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.runtime.Disk;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param peerAddress the address from which this data directory last joined, or null if an earlier release wrote it
  * @param metadataVersion a version of the metadata that has these addresses
+ * @param historyNumber see {@link HistoryRestart#getHistoryNumber}
  */
 public record ClusterIdentity(
         long clusterId,
@@ -24,7 +26,8 @@ public record ClusterIdentity(
         List<Integer> controllerVoters,
         List<NodeDescriptor> controllerHosts,
         @Nullable String peerAddress,
-        long metadataVersion) {
+        long metadataVersion,
+        long historyNumber) {
     private static final String DIRECTORY = "cluster";
     private static final String FILE_NAME = "identity";
 
@@ -38,14 +41,21 @@ public record ClusterIdentity(
                 metadata.controller().voters(),
                 hosts,
                 node.peerAddress(),
-                metadata.version());
+                metadata.version(),
+                HistoryRestart.getHistoryNumber(metadata));
     }
 
     /** Returns whether {@code stored} differs at most in its {@code metadataVersion}, which is not worth a write. */
     boolean matches(@Nullable ClusterIdentity stored) {
         return stored != null
                 && stored.equals(new ClusterIdentity(
-                        clusterId, nodeId, controllerVoters, controllerHosts, peerAddress, stored.metadataVersion));
+                        clusterId,
+                        nodeId,
+                        controllerVoters,
+                        controllerHosts,
+                        peerAddress,
+                        stored.metadataVersion,
+                        historyNumber));
     }
 
     /** Tells {@code admission} the stored addresses. A directory that has moved to {@code ownAddress} registers anew. */

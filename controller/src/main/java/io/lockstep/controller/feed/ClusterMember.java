@@ -95,6 +95,11 @@ public final class ClusterMember {
         identityListener = listener;
     }
 
+    /** Also sends joins to {@code nodeIds}, whose addresses the network knows. */
+    public void addContactIds(List<Integer> nodeIds) {
+        contactNodeIds.addAll(nodeIds);
+    }
+
     public boolean hasJoined() {
         return session != null;
     }
@@ -152,7 +157,12 @@ public final class ClusterMember {
         long clusterId = storedIdentity == null ? 0 : storedIdentity.clusterId();
         endpoint.send(
                 Service.CONTROLLER.addressOn(nodeId),
-                new FeedMessage.Join(descriptor, incarnation, clusterId, predecessor));
+                new FeedMessage.Join(
+                        descriptor,
+                        incarnation,
+                        clusterId,
+                        predecessor,
+                        storedIdentity == null ? 0 : storedIdentity.historyNumber()));
     }
 
     private void addContact(NodeDescriptor contact) {

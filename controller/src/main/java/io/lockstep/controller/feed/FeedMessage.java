@@ -16,8 +16,10 @@ public sealed interface FeedMessage extends Message {
      *
      * @param clusterId the cluster that the node's disk belongs to, or 0 for an empty disk
      * @param predecessor the incarnation from the latest {@link JoinChallenge}, or 0
+     * @param historyNumber that of the node's {@link ClusterIdentity}, or 0
      */
-    record Join(NodeDescriptor descriptor, long incarnation, long clusterId, long predecessor) implements FeedMessage {}
+    record Join(NodeDescriptor descriptor, long incarnation, long clusterId, long predecessor, long historyNumber)
+            implements FeedMessage {}
 
     /**
      * Asks the process {@code incarnation} to name the process that it replaces. One that has exited cannot, so its

@@ -15,11 +15,13 @@ import io.lockstep.controller.leader.dataflow.DataflowSupervisor;
 import io.lockstep.controller.leader.dataflow.RetentionPolicy;
 import io.lockstep.controller.state.ControllerEntry;
 import io.lockstep.controller.state.ControllerState;
+import io.lockstep.controller.state.HistoryRestart;
 import io.lockstep.controller.state.MetadataDelta;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.cluster.ControllerMessage;
+import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
@@ -234,6 +236,13 @@ public final class ControllerLeader {
         long clusterId = committed.metadata().clusterId();
         if (join.clusterId() != 0 && join.clusterId() != clusterId) {
             return PeerAdmission.describeForeignDirectory(join.clusterId(), clusterId);
+        }
+        NodeDescriptor node = join.descriptor();
+        if (join.clusterId() != 0
+                && node.storesReplicas()
+                && draft.metadata().findNode(node.nodeId()) == null
+                && join.historyNumber() < HistoryRestart.getHistoryNumber(committed.metadata())) {
+            return HistoryRestart.describeOmittedNode(node.nodeId());
         }
         int featureVersion = draft.metadata().catalog().featureVersion();
         VersionRange supported = join.descriptor().featureVersions();

@@ -2,10 +2,12 @@ package io.lockstep.controller.state;
 
 import com.google.common.math.LongMath;
 import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.sql.catalog.Catalog;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The controller's part of a forced recovery. Shard logs may now end before the latest cut, and the controller's own
@@ -20,8 +22,27 @@ public final class HistoryRestart {
 
     private HistoryRestart() {}
 
-    public static ControllerEntry createEntry(ControllerState state, int leaderId, List<Integer> lostNodeIds) {
+    /** Returns a number that only a forced recovery changes, and that each one increases. */
+    public static long getHistoryNumber(ClusterMetadata metadata) {
+        return metadata.retainedCut().number() / SKIPPED_CUTS;
+    }
+
+    public static String describeOmittedNode(int nodeId) {
+        return ("a forced recovery has continued without node %s, whose data directory may hold newer writes. To keep them, see"
+                        + " --surviving-nodes in docs/replication.md; to discard them, empty the directory")
+                .formatted(nodeId);
+    }
+
+    public static ControllerEntry createEntry(
+            ControllerState state, int leaderId, List<Integer> lostNodeIds, Survivors survivors) {
         ClusterMetadata old = state.metadata();
+        Map<Integer, ClusterNode> nodes = new TreeMap<>(old.nodes());
+        survivors
+                .listNodes()
+                .forEach(node ->
+                        nodes.putIfAbsent(node.nodeId(), new ClusterNode(node, 0, ClusterNode.Liveness.DOWN, false)));
+        lostNodeIds.forEach(
+                nodeId -> nodes.computeIfPresent(nodeId, (_, node) -> node.withLiveness(ClusterNode.Liveness.DEAD)));
         Catalog catalog =
                 old.catalog().withVersion(old.catalog().version() + SKIPPED_IDS).reserveIds(SKIPPED_IDS);
         long cutNumber = (state.cuts().latestCut().number() / SKIPPED_CUTS + 2) * SKIPPED_CUTS;
@@ -30,10 +51,10 @@ public final class HistoryRestart {
                 old.version() + SKIPPED_IDS,
                 old.settings(),
                 catalog,
-                old.nodes(),
-                old.controller().withLeader(leaderId).withoutLostVoters(lostNodeIds),
+                nodes,
+                survivors.reconcilePlacement(old.controller(), lostNodeIds).withLeader(leaderId),
                 old.shards().stream()
-                        .map(shard -> shard.withoutLostVoters(lostNodeIds))
+                        .map(shard -> survivors.reconcilePlacement(shard, lostNodeIds))
                         .toList(),
                 Map.of(),
                 Cut.createEmpty(

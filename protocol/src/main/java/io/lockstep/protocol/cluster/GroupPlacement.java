@@ -55,16 +55,6 @@ public record GroupPlacement(
                 groupId, targetVoters, targetVoters, targetVoters, targetVersion, leaderId, preferredLeaderId);
     }
 
-    /** Mirrors a forced recovery, in which the group removes these voters itself. Without a survivor nothing changes. */
-    public GroupPlacement withoutLostVoters(List<Integer> lostNodeIds) {
-        List<Integer> survivors =
-                voters.stream().filter(nodeId -> !lostNodeIds.contains(nodeId)).toList();
-        return survivors.isEmpty()
-                ? this
-                : new GroupPlacement(
-                        groupId, hostNodeIds, survivors, targetVoters, targetVersion, leaderId, preferredLeaderId);
-    }
-
     public GroupPlacement withLeader(int nodeId) {
         return new GroupPlacement(groupId, hostNodeIds, voters, targetVoters, targetVersion, nodeId, preferredLeaderId);
     }

@@ -44,6 +44,11 @@ public record NodeDescriptor(
         this(nodeId, roles, zone, peerAddress, sqlAddress, httpAddress, shardLaneCount, 0, FeatureVersion.SUPPORTED);
     }
 
+    /** Returns whether the node may hold a Raft log, and so data that cannot be recomputed. */
+    public boolean storesReplicas() {
+        return roles.contains(Role.CONTROLLER) || roles.contains(Role.SHARD);
+    }
+
     public NodeDescriptor withShardLaneCount(int count) {
         return new NodeDescriptor(
                 nodeId, roles, zone, peerAddress, sqlAddress, httpAddress, count, memoryBytes, featureVersions);

@@ -85,7 +85,8 @@ final class Outbox {
                         || !earlier.tokensByGroupId
                                 .getOrDefault(message.groupId(), tokens)
                                 .equals(tokens))) {
-            sendBatch(peer, batches.remove(peer));
+            batches.remove(peer);
+            sendBatch(peer, earlier);
         }
         PendingBatch batch = batches.computeIfAbsent(peer, _ -> new PendingBatch());
         batch.messages.add(message);

@@ -1,6 +1,7 @@
 package io.lockstep.replication.host;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogPosition;
@@ -8,6 +9,7 @@ import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.replication.StateMachine;
+import io.lockstep.replication.StoredLog;
 import io.lockstep.replication.raft.EntryChannel;
 import io.lockstep.replication.raft.RaftMessage;
 import io.lockstep.replication.raft.RaftMessage.RecoveryQuery;
@@ -127,7 +129,7 @@ public final class RaftHost implements ReplicationHost {
         } else {
             caughtUp = false;
         }
-        group.start(requiredNodeIds);
+        group.start(getLostNodeIds().isEmpty() ? List.of() : requiredNodeIds);
         return group;
     }
 
@@ -159,6 +161,16 @@ public final class RaftHost implements ReplicationHost {
     @Override
     public List<Integer> listStoredGroupIds() {
         return wal.listGroupIds();
+    }
+
+    @Override
+    public List<StoredLog> listStoredLogs() {
+        return wal.listGroupIds().stream()
+                .map(wal::openGroup)
+                .filter(log -> log.lastIndex() > 0)
+                .map(log -> new StoredLog(
+                        log.groupId(), log.lastPosition(), requireNonNull(log.findMembership(log.lastIndex()))))
+                .toList();
     }
 
     @Override

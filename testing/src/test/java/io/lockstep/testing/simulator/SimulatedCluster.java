@@ -46,6 +46,7 @@ public final class SimulatedCluster {
     private List<Integer> nodeIds;
     private final ClusterSettings settings;
     private ReplicationOptions replication;
+    private List<Integer> survivingNodeIds = List.of();
     private final long memoryBytes;
     private final TuningConfig tuning;
     private final IntFunction<List<Role>> rolesByNodeId;
@@ -166,6 +167,7 @@ public final class SimulatedCluster {
                 Catalog.EMPTY,
                 new MemoryPlan.Shares(memoryBytes, descriptor.roles()),
                 replication,
+                survivingNodeIds,
                 tuning);
         NodeRuntime runtime = machine.start(simulation.random().nextInt(1, 5));
         try {
@@ -204,8 +206,17 @@ public final class SimulatedCluster {
         nodeIds.forEach(nodeId -> simulation.node(nodeId).crash());
         nodeIds =
                 nodeIds.stream().filter(nodeId -> !lostNodeIds.contains(nodeId)).toList();
+        setLostNodeIds(lostNodeIds);
+    }
+
+    void setLostNodeIds(List<Integer> lostNodeIds) {
         replication = ReplicationOptions.forMemoryBudget(memoryBytes / 16);
         replication = lostNodeIds.isEmpty() ? replication : replication.withUnsafeAcceptDataLoss(lostNodeIds);
+    }
+
+    /** Makes later starts pass {@code --surviving-nodes}. */
+    void setSurvivingNodeIds(List<Integer> ids) {
+        survivingNodeIds = ids;
     }
 
     void addEmptyNode(int nodeId) {

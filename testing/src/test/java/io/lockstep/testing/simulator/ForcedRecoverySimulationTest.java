@@ -1,0 +1,139 @@
+package io.lockstep.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.simulation.SeedRunner;
+import io.lockstep.simulation.SimulatedNode;
+import io.lockstep.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes 0 and 1 are lost. Node 2 was down while its replicas moved to node 3, so its controller log is stale. */
+class ForcedRecoverySimulationTest {
+    private static final ClusterSettings SETTINGS = new ClusterSettings(8, 3, 1, 0, 1, 2, 300);
+    private static final List<Integer> LOST_NODE_IDS = List.of(0, 1);
+    private static final List<Role> ALL_ROLES = List.of(Role.values());
+    private static final List<Role> DATA_ROLES = List.of(Role.SHARD, Role.PROJECTOR, Role.VIEW, Role.GATEWAY);
+    private static final Duration SETTLING_TIME = Duration.ofSeconds(30);
+
+    @Test
+    void replicasThatTheStalePlacementOmitsAreKept() {
+        runSeeds(seed -> {
+            SimulatedCluster cluster = loseMajorityAfterMove(seed, 4);
+            cluster.startNodesAndWait();
+            assertAllRowsExist(cluster);
+        });
+    }
+
+    @Test
+    void recoveryWaitsForANamedSurvivorThatTheStaleLogLacks() {
+        runSeeds(seed -> {
+            SimulatedCluster cluster = loseMajorityAfterMove(seed, 3);
+            cluster.setSurvivingNodeIds(List.of(2, 3));
+            cluster.startNode(2);
+            cluster.simulation().runFor(SETTLING_TIME);
+            assertThat(cluster.acceptsClients(2)).isFalse();
+
+            cluster.startNodesAndWait();
+            assertAllRowsExist(cluster);
+        });
+    }
+
+    @Test
+    void omittedSurvivorStopsWithItsDataIntact() {
+        runSeeds(seed -> {
+            SimulatedCluster cluster = loseMajorityAfterMove(seed, 3);
+            SimulatedNode.StorageImage staleImage = cluster.simulation().node(2).captureStorage();
+            cluster.startNode(2);
+            cluster.simulation().runFor(SETTLING_TIME);
+
+            cluster.startNode(3);
+            assertThat(cluster.waitForHalt(cluster.simulation().node(3))).hasMessageContaining("without node 3");
+
+            cluster.stopAndLoseNodes(LOST_NODE_IDS);
+            cluster.simulation().node(2).restoreStorage(staleImage);
+            cluster.setSurvivingNodeIds(List.of(2, 3));
+            cluster.startNodesAndWait();
+            assertAllRowsExist(cluster);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacementsJoinWithTheLostIds(boolean removesOptionFirst) {
+        runSeeds(seed -> {
+            SimulatedCluster cluster = startCluster(seed, 4);
+            insertRows(cluster, 20, 40);
+            cluster.simulation().runFor(SETTLING_TIME);
+            cluster.stopAndLoseNodes(LOST_NODE_IDS);
+            cluster.startNodesAndWait();
+
+            cluster.setLostNodeIds(List.of());
+            for (int nodeId : removesOptionFirst ? cluster.nodeIds() : List.<Integer>of()) {
+                cluster.shutDownNode(nodeId);
+                cluster.simulation().runFor(Duration.ofSeconds(6));
+                cluster.startNodesAndWait();
+                cluster.simulation().runFor(SETTLING_TIME);
+            }
+            LOST_NODE_IDS.forEach(cluster::addEmptyNode);
+            cluster.startNodesAndWait();
+            cluster.simulation().runFor(SETTLING_TIME);
+
+            cluster.simulation().node(3).crash();
+            cluster.simulation().runFor(SETTLING_TIME);
+            assertThat(cluster.executeSql(0, "SELECT count(*) FROM orders")).containsExactly("40");
+        });
+    }
+
+    /** With an {@code initialNodeCount} of 3, node 3 joins after node 2 has stopped. */
+    private static SimulatedCluster loseMajorityAfterMove(long seed, int initialNodeCount) {
+        SimulatedCluster cluster = startCluster(seed, initialNodeCount);
+        cluster.simulation().node(2).crash();
+        if (initialNodeCount == 3) {
+            cluster.addEmptyNode(3);
+            cluster.startNode(3);
+        }
+        cluster.simulation().runFor(SETTLING_TIME);
+        cluster.executeSql(0, "ALTER SYSTEM SET dead_node_timeout_seconds = 5");
+        cluster.simulation().runFor(SETTLING_TIME);
+        insertRows(cluster, 20, 40);
+        cluster.simulation().runFor(Duration.ofSeconds(1));
+        cluster.stopAndLoseNodes(LOST_NODE_IDS);
+        return cluster;
+    }
+
+    /** Node 3 has the controller role for every second {@code seed}. */
+    private static SimulatedCluster startCluster(long seed, int nodeCount) {
+        SimulatedCluster cluster = new SimulatedCluster(
+                new Simulation(seed),
+                nodeCount,
+                SETTINGS,
+                nodeId -> nodeId == 3 && seed % 2 == 1 ? DATA_ROLES : ALL_ROLES);
+        cluster.startNodesAndWait();
+        cluster.executeSql(0, "CREATE TABLE orders (id int PRIMARY KEY)");
+        insertRows(cluster, 0, 20);
+        cluster.simulation().runFor(Duration.ofSeconds(seed % 8));
+        return cluster;
+    }
+
+    private static void insertRows(SimulatedCluster cluster, int firstId, int endId) {
+        IntStream.range(firstId, endId).forEach(id -> cluster.executeSql(0, "INSERT INTO orders VALUES (" + id + ")"));
+    }
+
+    private static void assertAllRowsExist(SimulatedCluster cluster) {
+        assertThat(cluster.executeWithRetries("SELECT count(*) FROM orders")).containsExactly("40");
+    }
+
+    private static void runSeeds(LongConsumer scenario) {
+        try (var _ = SimulationLogFilter.install()) {
+            SeedRunner.runSeeds(6, scenario);
+        }
+    }
+}
