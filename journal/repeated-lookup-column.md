@@ -13,3 +13,6 @@ buffer would exceed 48 MiB fails with `53200`.
 **Cost.** Pages that repeat a lookup column use the cache of encoded values less often.
 
 **Test.** `BoundedWorkTest.repeatedLookupColumnDoesNotWidenEveryRow`.
+
+With that fix the page got `53200`: a repeated read asked for 32 KiB of slack, also multiplied by the copies. That slack now costs at most 4 MiB, and the
+page is returned (`BoundedWorkTest.requiredMemoryOfRepeatedColumnFollowsItsRow`).

@@ -36,6 +36,9 @@ public final class BlockAccess {
     /** Room after a wide row for the small appends that would otherwise double the buffer. */
     private static final int SLACK_BYTES = 32 << 10;
 
+    /** For a read that repeats a column many times, the slack alone could otherwise exceed the limit for one row. */
+    private static final int MAX_SLACK_MEMORY_BYTES = 4 << 20;
+
     /** Holds what a reader needs that is a few cuts behind. */
     private static final int FIRST_UNDO_COPY_BYTES = 256;
 
@@ -81,7 +84,7 @@ public final class BlockAccess {
     public boolean fitsMemoryLimit(int byteCount) {
         long memoryBytes = ((long) buffer.size() + byteCount) * memoryPerByte;
         if (memoryBytes > memoryLimitBytes) {
-            requiredMemoryBytes = memoryBytes + (long) SLACK_BYTES * memoryPerByte;
+            requiredMemoryBytes = memoryBytes + Math.min((long) SLACK_BYTES * memoryPerByte, MAX_SLACK_MEMORY_BYTES);
         }
         return memoryBytes <= memoryLimitBytes;
     }

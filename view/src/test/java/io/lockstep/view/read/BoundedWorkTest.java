@@ -95,6 +95,15 @@ class BoundedWorkTest {
     }
 
     @Test
+    void requiredMemoryOfRepeatedColumnFollowsItsRow() {
+        changeRow(1, ChangeFormat.FIRST_LOOKUP_CHANNEL, 1, 1, "x".repeat(8000));
+        changeRow(1, ChangeFormat.SPINE_CHANNEL, 1, 1, 1L);
+        assertThat(readOnLoop(new ReadShape(0, Collections.nCopies(1000, 1), new RowEncoding.StoredRows()), 1))
+                .isNull();
+        assertThat(loopReader.getRequiredMemoryBytes()).isBetween(2 * 8_000_000L, 3 * 8_000_000L);
+    }
+
+    @Test
     void keepsDirectorySmallWhenRowsChangeAtTheirEnd() {
         String body = "x".repeat(4000);
         for (long key = 0; key < 1000; key++) {
