@@ -19,6 +19,7 @@ final class InputBuffer {
     private static final int MAX_SHORT_BYTES = 4096;
     private static final int MAX_SHORT_REQUEST_COUNT = 2;
     private static final int MAX_CAPACITY_PER_BYTE = 8;
+    private static final int MAX_READ_BYTES = 64 << 10;
 
     private final BufferPool pool;
     private final SessionMemory memory;
@@ -29,6 +30,9 @@ final class InputBuffer {
     private @Nullable ByteWriter buffer;
     private int position;
     private int reservedBytes;
+
+    /** The size of the incomplete message, while {@link #reservedBytes} counts it. */
+    private int largeMessageBytes;
 
     /** The rest of a message that is discarded as it arrives. */
     private int skippedBytes;
@@ -56,6 +60,14 @@ final class InputBuffer {
             position = 0;
         }
         int length = bytes.readableBytes();
+        if (hasReservation() && buffer.size() + length > buffer.array().length) {
+            // Doubling alone could leave the message in an array of twice its size, which no pool would count.
+            ByteWriter grown = new ByteWriter(
+                    Math.clamp(largeMessageBytes, size(), 2 * size()) + Math.max(length, MAX_READ_BYTES));
+            grown.writeBytes(buffer.array(), position, size());
+            buffer = grown;
+            position = 0;
+        }
         bytes.readBytes(buffer.reserve(length), buffer.size(), length);
         buffer.setSize(buffer.size() + length);
     }
@@ -83,6 +95,7 @@ final class InputBuffer {
         int type = hasType ? array[position] & 0xFF : 0;
         if (size() < typeBytes + length) {
             if (tryReserveMemory()) {
+                largeMessageBytes = typeBytes + length;
                 return INCOMPLETE;
             }
             refusal = memory.createExhaustedError(length, "a message");

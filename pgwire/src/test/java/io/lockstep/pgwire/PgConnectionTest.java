@@ -11,6 +11,7 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlState;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.Arrays;
@@ -159,6 +160,18 @@ class PgConnectionTest implements Backend {
         assertThat(readingSocket.closed).isFalse();
         server.onQueuedOutputChanged(-400);
         assertThat(socketOutput.getReservedBytes()).isEqualTo(700);
+    }
+
+    @Test
+    void largeMessageLiesInAnArrayOfAboutItsSize() {
+        var input = new InputBuffer(buffers, new SessionMemory(messageMemory));
+        ByteBuf message = Unpooled.wrappedBuffer(encodeMessage('Q', "x".repeat(600_000)));
+        var body = new MessageReader();
+        do {
+            input.append(message.readSlice(Math.min(1 << 16, message.readableBytes())));
+        } while (input.readMessage(true, PgConnection.MAX_MESSAGE_BYTES, body) == InputBuffer.INCOMPLETE);
+        assertThat(body.array().length).isLessThan(700_000);
+        assertThat(body.readString()).isEqualTo("x".repeat(600_000));
     }
 
     @Test

@@ -26,6 +26,7 @@ import io.lockstep.runtime.Address;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.WriteStage;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.sql.SqlError;
 import io.lockstep.storage.ByteKey;
@@ -163,8 +164,12 @@ final class ProjectorWorker {
         var cache = new StateCache(store, resources.cacheBudget());
         var publisher = new StreamPublisher(rpc.endpoint());
         var projectionTimer = new CutAgeTimer(WriteStage.PROJECTION, runtime.metrics(), loop, cluster);
-        var scheduler =
-                new StageScheduler(loop, cluster, cache, publisher, projectionTimer, resources.dirtyBudgetBytes());
+        // The cache leaves a quarter of the role's memory, and a write holds a copy of its state and frames.
+        MemoryPool excessPool = runtime.largeArrays()
+                .getPool()
+                .createTransientSibling("projector_writes", resources.dirtyBudgetBytes() / 4, /* copyCount= */ 2);
+        var scheduler = new StageScheduler(
+                loop, cluster, cache, publisher, projectionTimer, resources.dirtyBudgetBytes(), excessPool);
         var writer = new StoreWriter(loop, store, failure -> {
             stopReplicas(failure);
             resources.onStoreFailure().accept(failure);

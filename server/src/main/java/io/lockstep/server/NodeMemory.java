@@ -37,8 +37,11 @@ final class NodeMemory {
         MemoryPool created = switch (pool) {
             case COMPUTATIONS, LARGE_ARRAYS -> reserve.createPool(name, capacityBytes, Lifetime.TRANSIENT);
             case WRITE_SETS -> reserve.createPool(name, capacityBytes, Lifetime.REQUEST);
-            case PROJECTOR_ENTRIES, PROJECTOR_WIDE_SCAN_PAGES ->
-                reserve.createOversizePool(name, capacityBytes, PROJECTOR_ROW_COPY_COUNT);
+            // A large entry is only spilled. Its rows are processed as spilled pages, which reserve twice their size.
+            case PROJECTOR_ENTRIES -> reserve.createOversizePool(name, capacityBytes, /* copyCount= */ 1);
+            case PROJECTOR_SPILLED_PAGES ->
+                reserve.createOversizePool(name, capacityBytes, PROJECTOR_ROW_COPY_COUNT / 2);
+            case PROJECTOR_WIDE_SCAN_PAGES -> reserve.createOversizePool(name, capacityBytes, PROJECTOR_ROW_COPY_COUNT);
             default ->
                 pool.role() == null
                         ? reserve.createPool(name, capacityBytes, Lifetime.SESSION)

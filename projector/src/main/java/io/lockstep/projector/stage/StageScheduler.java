@@ -7,6 +7,8 @@ import io.lockstep.projector.state.StateCache;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.CutAgeTimer;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.memory.MemoryPool;
+import io.lockstep.runtime.memory.MemoryReservation;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +38,8 @@ public final class StageScheduler {
     private final StreamPublisher publisher;
     private final CutAgeTimer projectionTimer;
     private final long dirtyBudgetBytes;
+    private final MemoryReservation excessMemory;
+    private final long maxUncountedBytes;
     private final Set<Stage> stages = new LinkedHashSet<>();
     private final StageProgress progress;
     private final Set<IdleGroup> wokenGroups = new LinkedHashSet<>();
@@ -51,14 +55,17 @@ public final class StageScheduler {
     private boolean isRoundScheduled;
     private boolean isBacklogScheduled;
 
-    /** {@code dirtyBudgetBytes} bounds the unwritten state and output of all stages, including writes in flight. */
+    /** {@code dirtyBudgetBytes} bounds the unwritten state and output of all stages, including writes in flight. During a write they count in {@code excessPool}, if they exceed its capacity. */
     public StageScheduler(
             EventLoop loop,
             ClusterView cluster,
             StateCache cache,
             StreamPublisher publisher,
             CutAgeTimer projectionTimer,
-            long dirtyBudgetBytes) {
+            long dirtyBudgetBytes,
+            MemoryPool excessPool) {
+        this.excessMemory = excessPool.createReservation();
+        this.maxUncountedBytes = excessPool.getCapacityBytes();
         this.loop = loop;
         progress = new StageProgress(this, cluster, publisher);
         this.cache = cache;
@@ -118,6 +125,7 @@ public final class StageScheduler {
     void addPending(long byteCount, int writeCount) {
         pendingBytes += byteCount;
         writingStageCount += writeCount;
+        excessMemory.forceResize(writingStageCount > 0 && pendingBytes > maxUncountedBytes ? pendingBytes : 0);
         if (writeCount < 0 && hasStageAwaitingWrites) {
             hasStageAwaitingWrites = false;
             wake();

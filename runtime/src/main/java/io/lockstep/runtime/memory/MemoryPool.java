@@ -53,11 +53,26 @@ public final class MemoryPool {
         return membership != null && membership.mustAwaitTransientPool(byteCount);
     }
 
+    /** Returns whether this pool already holds much, and {@code byteCount} more would exceed the hard limit of its reserve. */
+    public boolean wouldExceedHardLimit(long byteCount) {
+        return membership != null && membership.isLargeAndExceedsHardLimit(byteCount);
+    }
+
     /** Returns {@link MemoryReserve#createOversizePool} of this pool's reserve, or an independent pool if it has none. */
     public MemoryPool createOversizeSibling(String siblingName, long siblingCapacityBytes, int copyCount) {
         return membership == null
                 ? new MemoryPool(siblingName, siblingCapacityBytes)
                 : membership.reserve().createOversizePool(siblingName, siblingCapacityBytes, copyCount);
+    }
+
+    /** Like {@link #createOversizeSibling}, for holders that release their memory without waiting for any pool. */
+    public MemoryPool createTransientSibling(String siblingName, long siblingCapacityBytes, int copyCount) {
+        return membership == null
+                ? new MemoryPool(siblingName, siblingCapacityBytes)
+                : membership
+                        .reserve()
+                        .createOversizePool(
+                                siblingName, siblingCapacityBytes, MemoryReserve.Lifetime.TRANSIENT, copyCount);
     }
 
     /** Returns the size of the first waiting request, or 0. */

@@ -17,13 +17,17 @@ import java.util.stream.Stream;
  *
  * <ul>
  * <li>The soft limit is 1.5 times the capacity, and applies to the pools of {@link #createPool}.
- * <li>The hard limit is 2.25 times the capacity, and includes the pools of {@link #createOversizePool}.
+ * <li>The hard limit is twice the capacity. It includes the pools of {@link #createOversizePool} and room for sessions to
+ *     grow. The delay grows with the amount by which a request would exceed it.
  * </ul>
  */
 public final class MemoryReserve {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(250);
     private static final int SOFT_LIMIT_TICKS = 2;
     private static final int HARD_LIMIT_TICKS = 12;
+
+    /** The delay of a request that would exceed the hard limit by the whole capacity. */
+    private static final int TICKS_PER_EXCESS_CAPACITY = 80;
 
     /** What the holders of a pool may wait for before they release their memory. */
     public enum Lifetime {
@@ -56,7 +60,11 @@ public final class MemoryReserve {
      * for the copies that its holder makes.
      */
     public MemoryPool createOversizePool(String name, long capacityBytes, int copyCount) {
-        return addMember(new Member(name, capacityBytes, Lifetime.REQUEST, copyCount));
+        return createOversizePool(name, capacityBytes, Lifetime.REQUEST, copyCount);
+    }
+
+    MemoryPool createOversizePool(String name, long capacityBytes, Lifetime lifetime, int copyCount) {
+        return addMember(new Member(name, capacityBytes, lifetime, copyCount));
     }
 
     /** Starts the timer without which a request beyond a limit could wait forever. Call it on {@code loop}. */
@@ -71,6 +79,9 @@ public final class MemoryReserve {
         synchronized (this) {
             softLimitTicks = hasBlockedRequest() ? softLimitTicks + 1 : 0;
             hardLimitTicks = hasWaiterBeyond(Member::exceedsHardLimit) ? hardLimitTicks + 1 : 0;
+            for (Member member : members) {
+                member.waitTicks = member.pool.hasWaiters() ? member.waitTicks + 1 : 0;
+            }
         }
         grantWaiters();
     }
@@ -116,6 +127,9 @@ public final class MemoryReserve {
         /** 0 for a pool that draws on the reserve. */
         private final int copyCount;
 
+        /** For how long the first waiting request has waited. Guarded by the reserve. */
+        private long waitTicks;
+
         private Member(String name, long capacityBytes, Lifetime lifetime, int copyCount) {
             this.pool = new MemoryPool(name, capacityBytes, this);
             this.lifetime = lifetime;
@@ -145,6 +159,7 @@ public final class MemoryReserve {
                 if (!admitsGrowth(byteCount) || !pool.tryAddWithinCapacity(byteCount)) {
                     return false;
                 }
+                waitTicks = 0;
                 softLimitTicks = exceedsLimit ? 0 : softLimitTicks;
                 hardLimitTicks = exceedsHardLimit ? 0 : hardLimitTicks;
                 return true;
@@ -161,6 +176,8 @@ public final class MemoryReserve {
             synchronized (MemoryReserve.this) {
                 boolean hasWaited = exceedsHardLimit(byteCount)
                         ? hardLimitTicks >= HARD_LIMIT_TICKS
+                                && waitTicks * total.getCapacityBytes()
+                                        >= TICKS_PER_EXCESS_CAPACITY * computeHardExcessBytes(byteCount)
                         : softLimitTicks >= SOFT_LIMIT_TICKS;
                 return !exceedsLimit(byteCount) || (hasWaited && !hasLargeTransientPool());
             }
@@ -168,6 +185,10 @@ public final class MemoryReserve {
 
         boolean mustAwaitTransientPool(long byteCount) {
             return isLargeAfterAdding(byteCount) && exceedsLimit(byteCount) && hasLargeTransientPool();
+        }
+
+        boolean isLargeAndExceedsHardLimit(long byteCount) {
+            return isLargeAfterAdding(0) && exceedsHardLimit(byteCount);
         }
 
         /** Returns whether a request of any pool is blocked by a sum of which this pool is a large part. */
@@ -216,11 +237,18 @@ public final class MemoryReserve {
         }
 
         private boolean exceedsHardLimit(long byteCount) {
+            return computeHardExcessBytes(byteCount) > 0;
+        }
+
+        private long computeHardExcessBytes(long byteCount) {
             long heapBytes = estimateHeapBytes(byteCount) - estimateHeapBytes(0);
+            // Sessions cannot wait for this limit, so some of their memory counts before they take it.
+            long sessionRoomBytes = total.getCapacityBytes() / 4;
             for (Member member : members) {
                 heapBytes += member.estimateHeapBytes(0);
+                sessionRoomBytes -= member.lifetime == Lifetime.SESSION ? member.pool.getReservedBytes() : 0;
             }
-            return heapBytes > total.getCapacityBytes() * 9 / 4;
+            return heapBytes + Math.max(0, sessionRoomBytes) - 2 * total.getCapacityBytes();
         }
 
         /** A larger item than the reserve has many rows, which are not all copied at once. */

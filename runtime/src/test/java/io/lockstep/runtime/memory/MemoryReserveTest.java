@@ -56,13 +56,36 @@ class MemoryReserveTest {
     @Test
     void oversizeItemWaitsLongerAtTheHardLimit() {
         MemoryPool pages = reserve.createOversizePool("pages", 10, 5);
-        sessions.forceReserve(140);
+        sessions.forceReserve(115);
         assertThat(pages.tryReserve(17)).isTrue();
         pages.release(17);
         requestBytes(pages, 20);
         runTicks(11);
         assertThat(granted).isEmpty();
         runTicks(1);
+        assertThat(granted).hasSize(1);
+    }
+
+    @Test
+    void delayGrowsWithTheExcessOverTheHardLimit() {
+        sessions.forceReserve(150);
+        requestBytes(reserve.createOversizePool("pages", 10, 5), 20);
+        runTicks(39);
+        assertThat(granted).isEmpty();
+        runTicks(1);
+        assertThat(granted).hasSize(1);
+    }
+
+    @Test
+    void nothingExceedsTheHardLimitUntilAnOversizeWriteHasEnded() {
+        MemoryPool storeWrites = arrays.createTransientSibling("store_writes", 10, 2);
+        storeWrites.forceReserve(50);
+        writes.forceReserve(30);
+        requestBytes(arrays, 50);
+        runTicks(1000);
+        assertThat(granted).isEmpty();
+        assertThat(arrays.wouldOvercommitParent(50)).isTrue();
+        storeWrites.release(50);
         assertThat(granted).hasSize(1);
     }
 

@@ -9,6 +9,7 @@ import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.MemoryPool;
+import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.shard.execution.EntryEncoder;
 import io.lockstep.shard.execution.Execution;
 import io.lockstep.shard.execution.WriteSet;
@@ -34,6 +35,10 @@ public final class LeaderServices {
 
     final MemoryPool writeSets;
     final MemoryPool openTransactions;
+
+    /** Makes the reserve aware of active requests beyond the admission limit, which admits one of any size. */
+    private final MemoryReservation excessRequestMemory;
+
     final ReadBudget readBudget;
     final PlanCache plans;
     final RetainedResults retainedResults;
@@ -53,7 +58,7 @@ public final class LeaderServices {
     int startedLeaderCount;
     int leaderCount;
     int offLoopRequestCount;
-    long activeRequestBytes;
+    private long activeRequestBytes;
 
     /** What the small open transactions of this lane hold in {@link #openTransactions}. */
     long smallTransactionBytes;
@@ -81,6 +86,9 @@ public final class LeaderServices {
         this.store = store;
         this.writeSets = pools.writeSets();
         this.openTransactions = pools.openTransactions();
+        this.excessRequestMemory = writeSets
+                .createOversizeSibling("shard_requests", memoryBytes / 3, /* copyCount= */ 1)
+                .createReservation();
         this.replication = replication;
         this.memoryBytes = memoryBytes;
         this.plans = new PlanCache(Math.clamp(memoryBytes / 6, MIN_PLAN_CACHE_BYTES, MAX_PLAN_CACHE_BYTES));
@@ -138,6 +146,11 @@ public final class LeaderServices {
     /** Returns whether small transactions may hold {@code growthBytes} more although their pool is full. */
     boolean hasSmallTransactionAllowance(long growthBytes) {
         return smallTransactionBytes + growthBytes <= memoryBytes / 3;
+    }
+
+    void addActiveRequestBytes(long byteCount) {
+        activeRequestBytes += byteCount;
+        excessRequestMemory.forceResize(activeRequestBytes > memoryBytes / 3 ? activeRequestBytes : 0);
     }
 
     /** Large requests get half of the admission limit, so that a bulk load cannot exclude transactions. */

@@ -178,7 +178,7 @@ public final class ShardLeader {
 
     private void addActiveRequestBytes(long byteCount) {
         activeRequestBytes += byteCount;
-        services.activeRequestBytes += byteCount;
+        services.addActiveRequestBytes(byteCount);
     }
 
     private void dispatch(ActiveRequest request, List<CompiledPlan> plans) {

@@ -28,11 +28,16 @@ import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
-/** Runs the largest statement of every kind at once. Each succeeds or is refused, and no node exits. */
+/** Runs the largest statement of every kind at once. Each succeeds or is refused, no node exits, and each then succeeds alone. */
 class MixedLargeLoadIT {
     private static final int KEY_COUNT = SmallCluster.chooseSize(3, 8);
     private static final int WIDE_LENGTH = 16_000_000;
     private static final Duration LOAD_DURATION = Duration.ofSeconds(SmallCluster.chooseSize(10, 60));
+
+    // On a slow machine the load continues beyond its duration until it has these successes.
+    private static final int MIN_SUCCESS_COUNT = SmallCluster.chooseSize(30, 100);
+    private static final int MIN_SUCCEEDED_LOAD_COUNT = 7;
+    private static final Duration SUCCESS_TIMEOUT = Duration.ofMinutes(5);
 
     /** Insufficient resources or memory, a rollback, a view that lags, and committed rows that could not be returned. */
     private static final Set<String> REFUSAL_STATES = Set.of("53000", "53200", "40001", "55P03", "08007");
@@ -50,6 +55,7 @@ class MixedLargeLoadIT {
     private final String largeParameter = "z".repeat(33_000_000);
     private final AtomicInteger lastKey = new AtomicInteger();
     private final Multiset<String> outcomes = ConcurrentHashMultiset.create();
+    private final Multiset<String> successes = ConcurrentHashMultiset.create();
 
     MixedLargeLoadIT() throws IOException, SQLException {}
 
@@ -71,6 +77,11 @@ class MixedLargeLoadIT {
         for (Future<?> session : sessions) {
             session.get();
         }
+        assertThat(hasEnoughSuccesses()).as("successes %s", successes).isTrue();
+        for (Load load : listLoads()) {
+            runAlone(load);
+        }
+        cluster.finishPhase("each statement alone");
         assertThat(cluster.query(0, "SELECT sum(total) FROM batch_lengths"))
                 .isEqualTo(cluster.query(1, "SELECT sum(length(body)) FROM batches"));
         cluster.verifyViews();
@@ -143,18 +154,41 @@ class MixedLargeLoadIT {
 
     private Void repeatUntil(long deadlineNanos, Load load, int sessionIndex) throws Exception {
         do {
-            try (Connection connection = cluster.nodes().connect(sessionIndex % 3)) {
-                load.operation().run(connection, sessionIndex % KEY_COUNT);
-                outcomes.add(load.name() + ": succeeded");
-            } catch (SQLException e) {
-                outcomes.add(load.name() + ": " + e.getSQLState());
-                if (!REFUSAL_STATES.contains(e.getSQLState())) {
-                    throw e;
-                }
-                Thread.sleep(500);
-            }
-        } while (System.nanoTime() < deadlineNanos);
+            tryRunLoad(load, sessionIndex);
+        } while (System.nanoTime() < deadlineNanos + (hasEnoughSuccesses() ? 0 : SUCCESS_TIMEOUT.toNanos()));
         return null;
+    }
+
+    private boolean hasEnoughSuccesses() {
+        return successes.size() >= MIN_SUCCESS_COUNT && successes.elementSet().size() >= MIN_SUCCEEDED_LOAD_COUNT;
+    }
+
+    /** The logs and the views may still be busy with earlier statements, so a refusal is retried. */
+    private void runAlone(Load load) throws Exception {
+        long deadlineNanos = System.nanoTime() + SUCCESS_TIMEOUT.toNanos();
+        while (!tryRunLoad(load, 0)) {
+            System.out.println("Refused alone: " + load.name());
+            assertThat(System.nanoTime() < deadlineNanos)
+                    .as("%s succeeds alone, with outcomes %s", load.name(), outcomes)
+                    .isTrue();
+        }
+    }
+
+    /** Returns false, after a pause, if the operation was refused. */
+    private boolean tryRunLoad(Load load, int sessionIndex) throws Exception {
+        try (Connection connection = cluster.nodes().connect(sessionIndex % 3)) {
+            load.operation().run(connection, sessionIndex % KEY_COUNT);
+            outcomes.add(load.name() + ": succeeded");
+            successes.add(load.name());
+            return true;
+        } catch (SQLException e) {
+            outcomes.add(load.name() + ": " + e.getSQLState());
+            if (!REFUSAL_STATES.contains(e.getSQLState())) {
+                throw e;
+            }
+            Thread.sleep(500);
+            return false;
+        }
     }
 
     private void holdTransaction(Connection connection) throws SQLException, InterruptedException {

@@ -105,10 +105,14 @@ final class PeerReceiver extends ByteToMessageDecoder {
         MemoryPool pool = network.largeArrays().getPool();
         long ownBytes =
                 attachments.stream().mapToLong(attachment -> attachment.length).sum();
-        isDroppingMessage |= isDroppable
-                && length >= MIN_DROPPED_BYTES
-                && (pool.getReservedBytes() - ownBytes >= pool.getCapacityBytes()
-                        || (ownBytes == 0 && pool.wouldOvercommitParent(length)));
+        if (length >= MIN_DROPPED_BYTES) {
+            // Any message may be lost, but one that is not marked as droppable costs its sender a timeout or its
+            // result.
+            isDroppingMessage |= isDroppable
+                    ? pool.getReservedBytes() - ownBytes >= pool.getCapacityBytes()
+                            || (ownBytes == 0 && pool.wouldOvercommitParent(length))
+                    : ownBytes == 0 && pool.wouldExceedHardLimit(length);
+        }
         missingByteCount = length;
         if (!isDroppingMessage) {
             attachments.add(new byte[length]);
