@@ -67,7 +67,6 @@ final class ChunkLoader {
 
     void load(Database database, Chunk chunk) throws IOException, SQLException {
         if (journal.wasFinished(chunk.index())) {
-            checkFirstRowExists(database, chunk);
             return;
         }
         String lines = "lines " + chunk.rows().getFirst().lineNumber() + " to "
@@ -97,26 +96,6 @@ final class ChunkLoader {
                     "the import stopped in " + lines + ": " + e.getMessage() + "\n" + advice, e.getSQLState(), e);
         }
         journal.markFinished(chunk.index());
-    }
-
-    /** Detects that the user has deleted the rows of an interrupted import, as far as the file has their keys. */
-    private void checkFirstRowExists(Database database, Chunk chunk) throws SQLException {
-        CsvFile.Row row = chunk.rows().getFirst();
-        List<Integer> keyColumns =
-                table.primaryKey().stream().filter(columns::contains).toList();
-        String sql = "SELECT 1 FROM %s WHERE %s LIMIT 1"
-                .formatted(
-                        Database.qualifyName(table.name()),
-                        keyColumns.isEmpty()
-                                ? "true"
-                                : Database.formatColumns(table, keyColumns) + " = " + formatPlaceholders(keyColumns));
-        try (PreparedStatement query = database.connection().prepareStatement(sql)) {
-            bindValues(query, row, keyColumns);
-            checkArgument(
-                    query.executeQuery().next(),
-                    "cannot resume: the row of line %s is no longer in the table; delete the import's journal to start again, with --skip-existing to keep the remaining rows",
-                    row.lineNumber());
-        }
     }
 
     /** Only a server error other than 08007 states the outcome, and its message names any committed part. */
@@ -152,28 +131,27 @@ final class ChunkLoader {
         String sql = "INSERT INTO %s OVERRIDING SYSTEM VALUE VALUES %s ON CONFLICT %s DO NOTHING"
                 .formatted(
                         Database.formatTarget(table, columns),
-                        formatPlaceholders(columns),
+                        formatPlaceholders(),
                         Database.formatColumns(table, table.primaryKey()));
         try (PreparedStatement insert = database.connection().prepareStatement(sql)) {
             for (CsvFile.Row row : chunk.rows()) {
-                bindValues(insert, row, columns);
+                bindValues(insert, row);
                 insert.addBatch();
             }
             return Arrays.stream(insert.executeBatch()).sum();
         }
     }
 
-    private void bindValues(PreparedStatement statement, CsvFile.Row row, List<Integer> boundColumns)
-            throws SQLException {
+    private void bindValues(PreparedStatement statement, CsvFile.Row row) throws SQLException {
         Object[] values = converter.convert(row);
-        for (int index = 0; index < boundColumns.size(); index++) {
-            int column = boundColumns.get(index);
+        for (int index = 0; index < columns.size(); index++) {
+            int column = columns.get(index);
             statement.setObject(index + 1, values[column] == null ? null : formatValue(values, column), Types.OTHER);
         }
     }
 
-    private static String formatPlaceholders(List<Integer> boundColumns) {
-        return "(" + String.join(", ", Collections.nCopies(boundColumns.size(), "?")) + ")";
+    private String formatPlaceholders() {
+        return "(" + String.join(", ", Collections.nCopies(columns.size(), "?")) + ")";
     }
 
     private String formatValue(Object[] values, int column) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.primitives.Ints;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.KeyCodec;
 import it.unimi.dsi.fastutil.longs.LongOpenHashBigSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -15,7 +16,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -27,12 +27,14 @@ final class FileValidator {
 
     private final CsvFile file;
     private final RowConverter converter;
+    private final int columnCount;
     private final List<UniqueKey> uniqueKeys = new ArrayList<>();
     private final Map<Long, String> errorsByLine = new TreeMap<>();
 
     FileValidator(CsvFile file, ColumnMapping mapping, RowConverter converter) {
         this.file = file;
         this.converter = converter;
+        this.columnCount = mapping.listColumns().size();
         Table table = mapping.table();
         Map<String, List<Integer>> columnsByName =
                 new LinkedHashMap<>(Map.of(table.primaryKeyName(), table.primaryKey()));
@@ -50,6 +52,7 @@ final class FileValidator {
     long validate(Runnable onRow) throws IOException {
         file.readTitleRows().stream()
                 .filter(this::isDataRow)
+                .limit(MAX_ERROR_COUNT)
                 .forEach(row -> errorsByLine.put(
                         row.lineNumber(),
                         "line " + row.lineNumber()
@@ -78,14 +81,9 @@ final class FileValidator {
 
     /** Tells a title from a row that, for example, sorting the file has moved above the header. */
     private boolean isDataRow(CsvFile.Row row) {
-        try {
-            return Arrays.stream(converter.convert(row))
-                            .filter(Objects::nonNull)
-                            .count()
-                    > 1;
-        } catch (IllegalArgumentException _) {
-            return false;
-        }
+        List<SqlType> types = converter.listValueTypes(row);
+        // A single value is a title, unless the file has just one column, and that cannot hold text.
+        return types.size() > 1 || (columnCount == 1 && types.stream().anyMatch(type -> !type.isString()));
     }
 
     private void checkUniqueKeys(long lineNumber, Object[] values) throws IOException {

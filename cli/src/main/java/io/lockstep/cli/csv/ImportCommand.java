@@ -107,10 +107,7 @@ public final class ImportCommand implements Callable<Integer> {
             RowConverter converter = new RowConverter(
                     file,
                     mapping,
-                    new RegionalFormat(
-                            decimalMark,
-                            dateOrder,
-                            file.format().getDelimiterString().equals(";")),
+                    new RegionalFormat(decimalMark, dateOrder, file.format().getDelimiterString()),
                     timeZone);
             long rowCount;
             try (RowProgress progress = new RowProgress("Validating", RowProgress.UNKNOWN_TOTAL)) {
@@ -179,6 +176,9 @@ public final class ImportCommand implements Callable<Integer> {
                 journalPath != null ? journalPath : Path.of(path + ".import-journal"),
                 computeIdentity(mapping.table()),
                 formatReadingOptions());
+        try (Database database = Database.connect(target.parseUrl(), 0)) {
+            new ResumeCheck(file, mapping, converter, journal).checkFinishedRows(database);
+        }
         ChunkLoader loader = new ChunkLoader(mapping, converter, journal, skipsExistingRows);
         try (Stream<CsvFile.Row> rows = file.readDataRows();
                 RowProgress progress = new RowProgress("Importing", rowCount)) {

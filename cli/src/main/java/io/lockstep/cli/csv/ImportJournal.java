@@ -59,6 +59,10 @@ final class ImportJournal {
         return earlierLines.contains("finished " + chunkIndex);
     }
 
+    boolean hasFinishedChunks() {
+        return earlierLines.stream().anyMatch(line -> line.startsWith("finished "));
+    }
+
     void markStarted(int chunkIndex) throws IOException {
         appendLine("started " + chunkIndex);
     }

@@ -1,6 +1,7 @@
 package io.lockstep.cli.csv;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.lockstep.cli.csv.AmbiguousValueException.checkUnambiguous;
 
 import com.google.common.base.CharMatcher;
 import io.lockstep.sql.type.SqlType;
@@ -18,18 +19,20 @@ import org.jspecify.annotations.Nullable;
 record RegionalFormat(
         @Nullable DecimalMark decimalMark,
         @Nullable DateOrder dateOrder,
-        boolean isSemicolonDelimited,
+        String delimiter,
         boolean isDecimalMarkDeclared,
         boolean isDateOrderDeclared) {
     private static final int MONTH_COUNT = 12;
+    private static final int GROUP_DIGIT_COUNT = 3;
     /** An optional weekday, then two numbers with the separator between them. */
     private static final String DAY_AND_MONTH =
-            "(?i)(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*[.,\\s]*)?(\\d{1,2})([./,\\s-]+)(\\d{1,2})[./,\\s-]+";
+            TimeSpellings.OPTIONAL_WEEKDAY + "(\\d{1,2})([./,\\s-]+)(\\d{1,2})[./,\\s-]+";
 
     private static final Pattern YEAR_LAST_DATE = Pattern.compile(DAY_AND_MONTH + "(\\d{4})(?!\\d)(.*)");
     private static final Pattern YEAR_FIRST_DATE = Pattern.compile("(\\d{4})[./](\\d{1,2})[./](\\d{1,2})\\b(.*)");
     private static final Pattern TWO_DIGIT_YEAR_DATE = Pattern.compile(DAY_AND_MONTH + "\\d{1,2}(?!\\d).*");
     private static final Pattern SERIAL_DATE = Pattern.compile("\\d{1,6}([.,]\\d+)?");
+    private static final Pattern INTERVAL_QUANTITY = Pattern.compile("(?<![:\\d.])\\d++(?:[.,]\\d++)++(?!:)");
 
     enum DateOrder {
         DMY,
@@ -61,48 +64,64 @@ record RegionalFormat(
         }
     }
 
-    RegionalFormat(
-            @Nullable DecimalMark declaredMark, @Nullable DateOrder declaredOrder, boolean isSemicolonDelimited) {
-        this(declaredMark, declaredOrder, isSemicolonDelimited, declaredMark != null, declaredOrder != null);
+    RegionalFormat(@Nullable DecimalMark declaredMark, @Nullable DateOrder declaredOrder, String delimiter) {
+        this(declaredMark, declaredOrder, delimiter, declaredMark != null, declaredOrder != null);
     }
 
     /** Returns this format with the convention that {@code text} proves, if that was unknown. */
     RegionalFormat inferConvention(String text, SqlType type) {
-        if (decimalMark == null
-                && isNumber(type)
-                && DecimalMark.POINT.accepts(text) != DecimalMark.COMMA.accepts(text)) {
+        if (decimalMark == null && provesDecimalMark(text, type)) {
             return new RegionalFormat(
                     DecimalMark.POINT.accepts(text) ? DecimalMark.POINT : DecimalMark.COMMA,
                     dateOrder,
-                    isSemicolonDelimited,
+                    delimiter,
                     false,
                     isDateOrderDeclared);
         }
         Matcher date = YEAR_LAST_DATE.matcher(text);
         if (dateOrder == null && hasDate(type) && date.matches()) {
             if (Integer.parseInt(date.group(3)) > MONTH_COUNT) {
-                return new RegionalFormat(
-                        decimalMark, DateOrder.MDY, isSemicolonDelimited, isDecimalMarkDeclared, false);
+                return new RegionalFormat(decimalMark, DateOrder.MDY, delimiter, isDecimalMarkDeclared, false);
             }
             if (Integer.parseInt(date.group(1)) > MONTH_COUNT || isDotted(date)) {
-                return new RegionalFormat(
-                        decimalMark, DateOrder.DMY, isSemicolonDelimited, isDecimalMarkDeclared, false);
+                return new RegionalFormat(decimalMark, DateOrder.DMY, delimiter, isDecimalMarkDeclared, false);
             }
         }
         return this;
     }
 
-    /** Returns {@code text} in PostgreSQL's input syntax for {@code type}, or unchanged if it is not recognized. */
-    String normalize(String text, SqlType type) {
-        if (isNumber(type) && !CharMatcher.inRange('0', '9').matchesAllOf(text)) {
-            return type.isInteger() ? normalizeInteger(text) : normalizeNumber(text, false);
-        }
-        return hasDate(type) ? normalizeDate(text) : text;
+    static boolean provesDecimalMark(String text, SqlType type) {
+        return isNumber(type) && DecimalMark.POINT.accepts(text) != DecimalMark.COMMA.accepts(text);
     }
 
-    private String normalizeInteger(String text) {
+    /**
+     * Returns {@code text} in PostgreSQL's input syntax for {@code type}, or unchanged if it is not recognized.
+     *
+     * @param isMarkProvedByColumn whether {@link #provesDecimalMark} holds for a value of the same column
+     */
+    String normalize(String text, SqlType type, boolean isMarkProvedByColumn) {
+        if (isNumber(type) && !CharMatcher.inRange('0', '9').matchesAllOf(text)) {
+            return type.isInteger()
+                    ? normalizeInteger(text, type)
+                    : normalizeNumber(text, isMarkProvedByColumn ? type.withoutTypmod() : type);
+        }
+        return switch (type.kind()) {
+            case DATE -> normalizeDate(text);
+            case TIME -> TimeSpellings.normalizeFraction(text);
+            case TIMESTAMP, TIMESTAMPTZ ->
+                TimeSpellings.normalizeOffset(
+                        TimeSpellings.normalizeFraction(normalizeDate(TimeSpellings.separateTimeFromDate(text))));
+            case INTERVAL ->
+                INTERVAL_QUANTITY
+                        .matcher(TimeSpellings.normalizeFraction(text))
+                        .replaceAll(quantity -> normalizeNumber(quantity.group(), SqlType.NUMERIC));
+            default -> text;
+        };
+    }
+
+    private String normalizeInteger(String text, SqlType type) {
         try {
-            BigDecimal number = new BigDecimal(normalizeNumber(text, true));
+            BigDecimal number = new BigDecimal(normalizeNumber(text, type));
             // A spreadsheet saves a long identifier as 1.23457E+15, which has lost its last digits.
             checkArgument(
                     number.scale() >= 0 || number.precision() - number.scale() < 12,
@@ -114,25 +133,34 @@ record RegionalFormat(
         }
     }
 
-    private String normalizeNumber(String text, boolean isInteger) {
+    private String normalizeNumber(String text, SqlType type) {
         DecimalMark mark = Objects.requireNonNullElse(decimalMark, DecimalMark.POINT);
-        checkArgument(
-                isDecimalMarkDeclared || !isAmbiguousNumber(text, isInteger),
-                "\"%s\" is ambiguous; pass --decimal-mark point or --decimal-mark comma",
-                text);
+        checkUnambiguous(
+                isDecimalMarkDeclared || !isAmbiguousNumber(text, type),
+                text,
+                "pass --decimal-mark point or --decimal-mark comma");
         return mark.accepts(text) ? mark.normalize(text) : text;
     }
 
-    private boolean isAmbiguousNumber(String text, boolean isInteger) {
+    private boolean isAmbiguousNumber(String text, SqlType type) {
         if (decimalMark == null) {
             return DecimalMark.COMMA.accepts(text)
-                    && (text.contains(",") || (text.contains(".") && (isInteger || isSemicolonDelimited)));
+                    && (text.contains(",") || (text.contains(".") && mayHavePointAsSeparator(type)));
         }
-        // Three digits after the mark suggest thousands in an integer. A number in the other convention refutes the
-        // inference.
+        // A number in the other convention refutes the inference.
         DecimalMark otherMark = decimalMark == DecimalMark.POINT ? DecimalMark.COMMA : DecimalMark.POINT;
-        return ((isInteger && text.indexOf(decimalMark.mark) >= 0) || !decimalMark.accepts(text))
+        return ((!holdsThreeDecimals(type) && text.indexOf(decimalMark.mark) >= 0) || !decimalMark.accepts(text))
                 && otherMark.accepts(text);
+    }
+
+    /** Decides {@code 1.299} in a file that proves no decimal mark. Regions with a decimal comma avoid it as a delimiter. */
+    private boolean mayHavePointAsSeparator(SqlType type) {
+        return !holdsThreeDecimals(type) || delimiter.equals(";") || (!delimiter.equals(",") && type.typmod() < 0);
+    }
+
+    /** If not, three digits after a separator suggest thousands. */
+    private static boolean holdsThreeDecimals(SqlType type) {
+        return !type.isInteger() && (type.typmod() < 0 || type.scale() >= GROUP_DIGIT_COUNT);
     }
 
     private String normalizeDate(String text) {
@@ -143,24 +171,22 @@ record RegionalFormat(
                 !SERIAL_DATE.matcher(text).matches(),
                 "\"%s\" is a spreadsheet serial number; format the column as a date before exporting",
                 text);
-        checkArgument(
-                !TWO_DIGIT_YEAR_DATE.matcher(text).matches(),
-                "\"%s\" is ambiguous; export the year with four digits",
-                text);
+        checkUnambiguous(!TWO_DIGIT_YEAR_DATE.matcher(text).matches(), text, "export the year with four digits");
         Matcher date = YEAR_LAST_DATE.matcher(text);
         if (date.matches()) {
-            checkArgument(
-                    isDateOrderDeclared || !isAmbiguousDate(date),
-                    "\"%s\" is ambiguous; pass --date-order dmy or --date-order mdy",
-                    text);
+            checkUnambiguous(
+                    isDateOrderDeclared || !isAmbiguousDate(date), text, "pass --date-order dmy or --date-order mdy");
             return date.replaceFirst(dateOrder == DateOrder.DMY ? "$4-$3-$1$5" : "$4-$1-$3$5");
         }
         return date.usePattern(YEAR_FIRST_DATE).matches() ? date.replaceFirst("$1-$2-$3$4") : text;
     }
 
-    /** Dots suggest that the day comes first, which contradicts an inferred order of month first. */
+    /** An impossible month contradicts the inferred order, and so do dots, which suggest that the day comes first. */
     private boolean isAmbiguousDate(Matcher date) {
+        int month = Integer.parseInt(date.group(dateOrder == DateOrder.DMY ? 3 : 1));
+        int day = Integer.parseInt(date.group(dateOrder == DateOrder.DMY ? 1 : 3));
         return dateOrder == null
+                || (month > MONTH_COUNT && day <= MONTH_COUNT)
                 || (dateOrder == DateOrder.MDY && isDotted(date) && Integer.parseInt(date.group(3)) <= MONTH_COUNT);
     }
 

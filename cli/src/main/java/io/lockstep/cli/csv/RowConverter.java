@@ -1,6 +1,7 @@
 package io.lockstep.cli.csv;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.lockstep.cli.csv.AmbiguousValueException.checkUnambiguous;
 
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.CheckConstraint;
@@ -15,6 +16,8 @@ import io.lockstep.sql.type.TextFormat;
 import io.lockstep.sql.type.TypeKind;
 import java.io.IOException;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +37,7 @@ final class RowConverter {
     private final RegionalFormat regionalFormat;
     private final ZoneId timeZone;
     private final boolean isNullMarkerDeclared;
+    private final BitSet columnsWithProvedMark = new BitSet();
     private final Map<String, Evaluator> checksByName = new LinkedHashMap<>();
 
     /** Completes {@code declaredFormat} from the first rows of {@code file}. */
@@ -43,7 +47,7 @@ final class RowConverter {
         this.table = mapping.table();
         this.timeZone = timeZone;
         this.isNullMarkerDeclared = file.format().getNullString() != null;
-        this.regionalFormat = inferRegionalFormat(file, mapping, declaredFormat);
+        this.regionalFormat = inferRegionalFormat(file, declaredFormat);
         for (CheckConstraint check : table.checks()) {
             if (Expressions.getReferencedColumns(check.condition()).stream()
                     .allMatch(mapping.columnByField()::contains)) {
@@ -52,8 +56,7 @@ final class RowConverter {
         }
     }
 
-    private static RegionalFormat inferRegionalFormat(CsvFile file, ColumnMapping mapping, RegionalFormat declared)
-            throws IOException {
+    private RegionalFormat inferRegionalFormat(CsvFile file, RegionalFormat declared) throws IOException {
         RegionalFormat inferred = declared;
         try (Stream<CsvFile.Row> rows = file.readDataRows()) {
             for (Iterator<CsvFile.Row> sample = rows.limit(FORMAT_SAMPLE_ROWS).iterator(); sample.hasNext(); ) {
@@ -63,9 +66,12 @@ final class RowConverter {
                         field++) {
                     int column = mapping.columnByField().get(field);
                     if (column >= 0 && fields[field] != null) {
-                        inferred = inferred.inferConvention(
-                                fields[field].strip(),
-                                mapping.table().columns().get(column).type());
+                        String text = fields[field].strip();
+                        SqlType type = table.columns().get(column).type();
+                        inferred = inferred.inferConvention(text, type);
+                        if (!columnsWithProvedMark.get(column) && RegionalFormat.provesDecimalMark(text, type)) {
+                            columnsWithProvedMark.set(column);
+                        }
                     }
                 }
             }
@@ -91,7 +97,7 @@ final class RowConverter {
                     columns.size());
             String text = field < row.fields().length ? row.fields()[field] : null;
             if (column >= 0) {
-                values[column] = convertField(text, table.columns().get(column), row.lineNumber());
+                values[column] = convertField(text, column, row.lineNumber());
             } else if (column == ColumnMapping.UNNAMED) {
                 checkArgument(
                         text == null || text.isBlank(),
@@ -109,32 +115,82 @@ final class RowConverter {
         return values;
     }
 
-    private @Nullable Object convertField(@Nullable String text, TableColumn column, long lineNumber) {
-        SqlType type = column.type();
-        try {
-            if (text == null || meansNull(text, type)) {
-                checkArgument(!column.isNotNull(), "the field is empty or null, but the column is NOT NULL");
-                return null;
+    /**
+     * Returns the types of the values of {@code row}, or none if a field is invalid for its column. An ambiguous field
+     * counts as a value, and checks do not apply.
+     */
+    List<SqlType> listValueTypes(CsvFile.Row row) {
+        List<SqlType> types = new ArrayList<>();
+        for (int column : mapping.listColumns()) {
+            int field = mapping.columnByField().indexOf(column);
+            SqlType type = table.columns().get(column).type();
+            if (field >= row.fields().length) {
+                return List.of();
             }
-            checkArgument(text.indexOf('\0') < 0, "the field contains a NUL character, which text cannot store");
-            return TextFormat.parse(
-                    type.isString() ? text : regionalFormat.normalize(text.strip(), type), type, timeZone);
+            try {
+                if (parseField(row.fields()[field], column) != null) {
+                    types.add(type);
+                }
+            } catch (AmbiguousValueException _) {
+                types.add(type);
+            } catch (SqlException | IllegalArgumentException _) {
+                return List.of();
+            }
+        }
+        return List.copyOf(types);
+    }
+
+    private @Nullable Object convertField(@Nullable String text, int column, long lineNumber) {
+        try {
+            return parseField(text, column);
         } catch (SqlException | IllegalArgumentException e) {
             throw new IllegalArgumentException(
-                    "line %d, column \"%s\": %s".formatted(lineNumber, column.name(), e.getMessage()), e);
+                    "line %d, column \"%s\": %s"
+                            .formatted(lineNumber, table.columns().get(column).name(), e.getMessage()),
+                    e);
         }
+    }
+
+    private @Nullable Object parseField(@Nullable String text, int column) {
+        TableColumn definition = table.columns().get(column);
+        SqlType type = definition.type();
+        if (text == null || meansNull(text, type)) {
+            checkArgument(!definition.isNotNull(), "the field is empty or null, but the column is NOT NULL");
+            return null;
+        }
+        checkArgument(text.indexOf('\0') < 0, "the field contains a NUL character, which text cannot store");
+        if (type.isString()) {
+            return TextFormat.parse(text, type, timeZone);
+        }
+        return type.isArray()
+                ? parseArray(text.strip(), type)
+                : parseScalar(text, type, columnsWithProvedMark.get(column));
+    }
+
+    /** Numbers in an array always have a decimal point, because commas separate its elements. */
+    private Object parseArray(String text, SqlType type) {
+        SqlType elementType = type.elementType();
+        if (elementType.category() != 'D' && !elementType.is(TypeKind.INTERVAL)) {
+            return TextFormat.parse(text, type, timeZone);
+        }
+        List<?> elements = (List<?>) TextFormat.parse(text, SqlType.TEXT.arrayType(), timeZone);
+        return elements.stream()
+                .map(element -> element == null ? null : parseScalar((String) element, elementType, false))
+                .toList();
+    }
+
+    private Object parseScalar(String text, SqlType type, boolean isMarkProvedByColumn) {
+        return TextFormat.parse(regionalFormat.normalize(text.strip(), type, isMarkProvedByColumn), type, timeZone);
     }
 
     private boolean meansNull(String text, SqlType type) {
         boolean mayBeMarker = !isNullMarkerDeclared && COMMON_NULL_MARKERS.contains(text);
-        checkArgument(
-                !mayBeMarker
-                        || !(type.isString()
-                                || type.is(TypeKind.BYTEA)
-                                || (type.is(TypeKind.JSONB) && text.equals("null"))),
-                "\"%s\" is ambiguous; pass --null '%s' if it stands for NULL, or --null '' if it is a value",
-                text,
-                text);
+        if (mayBeMarker) {
+            checkUnambiguous(
+                    !(type.isString() || type.is(TypeKind.BYTEA) || (type.is(TypeKind.JSONB) && text.equals("null"))),
+                    text,
+                    "pass --null '" + text + "' if it stands for NULL, or --null '' if it is a value");
+        }
         return mayBeMarker || (text.isBlank() && !type.isString());
     }
 }

@@ -8,16 +8,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TextFormat;
+import io.lockstep.sql.type.TypeNames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CsvReadingTest {
@@ -64,6 +70,63 @@ class CsvReadingTest {
         assertThatThrownBy(() -> readRows("1,a,,\n" + HEADER + "2,b,,"))
                 .hasMessageContaining("line 1 is a valid row above the header");
         assertThat(readRows("2024,,,\nSeller,Zoë,,\n" + HEADER + "2,b,,")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "1,a,,1/31/2024\n" + HEADER,
+                "1,a,\"12,50\",\n" + HEADER + "2,b,1.5,",
+                "1,a,,31/01/2024\n" + HEADER + "2,b,,1/31/2024",
+                "1,NULL,,\n" + HEADER,
+                "1,a,,1/31/24\n" + HEADER,
+                "1\n2\nid\n"
+            })
+    void refusesRegionalOrAmbiguousDataAboveTheHeader(String content) {
+        assertThatThrownBy(() -> readRows(content)).hasMessageContaining("line 1 is a valid row above the header");
+    }
+
+    @Test
+    void refusesThreeDecimalsThatMayBeThousands() throws IOException {
+        SqlType price = SqlType.numeric(10, 2);
+        assertThatThrownBy(() -> readValues(price, "", "1.299", "999")).hasMessageContaining("--decimal-mark");
+        assertThatThrownBy(() -> readValues(price, "52.5200", "1.299")).hasMessageContaining("--decimal-mark");
+        assertThatThrownBy(() -> readValues(price, "52,5200", "1,299")).hasMessageContaining("--decimal-mark");
+        assertThatThrownBy(() -> readValues(SqlType.NUMERIC, "", "25.000")).hasMessageContaining("--decimal-mark");
+        assertThat(readValues(price, "52,5200", "1.299")).containsExactly("1299.00");
+        assertThat(readValues(price, "", "1.299", "0.500")).containsExactly("1.30", "0.50");
+        assertThat(readValues(SqlType.numeric(10, 3), "", "1.299")).containsExactly("1.299");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            timestamp | 31.01.2024-10:30 | 2024-01-31 10:30:00
+            timestamp | 20240131-10:30:00 | 2024-01-31 10:30:00
+            timestamp | 20240131-1030 | 2024-01-31 10:30:00
+            timestamp | Wed, 31 Jan 2024 - 18:30 | 2024-01-31 18:30:00
+            timestamp | 2024-01-31 10:30:00,25 | 2024-01-31 10:30:00.25
+            timestamp | 31 Jan-24 | 2024-01-31 00:00:00
+            timestamptz | Jan 31 2024 1030-05 | 2024-01-31 15:30:00+00
+            timestamptz | 2024-01-31T10:00:00-05:00 | 2024-01-31 15:00:00+00
+            timestamptz | 2024/01/31 10:00:00 AM GMT+1 | 2024-01-31 09:00:00+00
+            timestamptz | 2024-01-31 10:00:00 UTC-05:00 | 2024-01-31 15:00:00+00
+            timestamptz | 2024-01-31 10:00:00 Etc/GMT+1 | 2024-01-31 11:00:00+00
+            interval | 0:01:02,345 | 00:01:02.345
+            interval | 1,5 hours | 01:30:00
+            interval | 1.500 days | 1500 days
+            date[] | {01/02/2024,NULL,03.04.2024} | {2024-02-01,NULL,2024-04-03}
+            """)
+    void readsTimesAsTheirAuthorsMeanThem(String typeName, String text, String expected) throws IOException {
+        SqlType type = TypeNames.resolve(typeName.replace("[]", ""), List.of());
+        assertThat(readValues(typeName.endsWith("[]") ? type.arrayType() : type, "52,52", text))
+                .containsExactly(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2024-01-31-05:00", "31.01.2024-10", "2024-01-31 10:00 CET+1"})
+    void refusesAnAmbiguousOffset(String text) {
+        assertThatThrownBy(() -> readValues(SqlType.TIMESTAMPTZ, "", text))
+                .hasMessageContainingAll("ambiguous", "offset");
     }
 
     @Test
@@ -141,11 +204,35 @@ class CsvReadingTest {
     }
 
     private static List<String> readRows(CsvFile file) throws IOException {
-        ColumnMapping mapping = ColumnMapping.match(TABLE, file.header(), false);
-        RowConverter converter = new RowConverter(file, mapping, new RegionalFormat(null, null, false), ZoneOffset.UTC);
+        return readRows(TABLE, file, null).stream().map(Arrays::toString).toList();
+    }
+
+    /** Returns the text of each of {@code values}, read from a file that has {@code latitude} beside them. */
+    private List<String> readValues(SqlType type, String latitude, String... values) throws IOException {
+        Table table = Table.of(
+                1,
+                "items",
+                List.of(
+                        TableColumn.of("id", SqlType.BIGINT, true),
+                        TableColumn.of("latitude", SqlType.DOUBLE, false),
+                        TableColumn.of("value", type, false)),
+                List.of(0));
+        CsvFile file = writeFile(IntStream.range(0, values.length)
+                .mapToObj(index -> index + "\t" + latitude + "\t" + values[index])
+                .collect(Collectors.joining("\n", "id\tlatitude\tvalue\n", "")));
+        return readRows(table, file, RegionalFormat.DateOrder.DMY).stream()
+                .map(row -> TextFormat.format(row[2], type, ZoneOffset.UTC))
+                .toList();
+    }
+
+    private static List<Object[]> readRows(Table table, CsvFile file, RegionalFormat.@Nullable DateOrder dateOrder)
+            throws IOException {
+        ColumnMapping mapping = ColumnMapping.match(table, file.header(), false);
+        RowConverter converter = new RowConverter(
+                file, mapping, new RegionalFormat(null, dateOrder, file.format().getDelimiterString()), ZoneOffset.UTC);
         new FileValidator(file, mapping, converter).validate(() -> {});
         try (Stream<CsvFile.Row> rows = file.readDataRows()) {
-            return rows.map(converter::convert).map(Arrays::toString).toList();
+            return rows.map(converter::convert).toList();
         }
     }
 }

@@ -142,6 +142,22 @@ class ImportIT {
     }
 
     @Test
+    void resumesWithGeneratedKeysOnlyIfEveryFinishedRowExists() throws IOException, SQLException {
+        cluster.execute(
+                "CREATE TABLE ratings (product bigint REFERENCES products, id serial, body text, PRIMARY KEY (product, id))",
+                "INSERT INTO ratings (product, body) VALUES (1, '')");
+        // The third row fills a chunk.
+        Path file = Files.writeString(
+                directory.resolve("ratings.csv"), "product,body\n1,\n1,\n1," + "x".repeat(2 << 20) + "\n5,y\n");
+        assertThat(runImport("ratings", file).output()).contains("violates foreign key constraint");
+        String id = LatestRows.queryRow(cluster, "SELECT max(id) FROM ratings WHERE body IS NULL");
+        cluster.execute("DELETE FROM ratings WHERE product = 1 AND id = " + id, "INSERT INTO products VALUES (5, 1)");
+        assertThat(runImport("ratings", file).output()).contains("the row of line 2 is no longer in the table");
+        cluster.execute("INSERT INTO ratings (product) VALUES (1)");
+        assertThat(runImport("ratings", file).requireSuccess()).contains("Imported 1 rows", "3 rows existed");
+    }
+
+    @Test
     void loadsATableThatHasTheNameOfASystemTable() throws IOException, SQLException {
         cluster.execute("CREATE TABLE pg_class (id int PRIMARY KEY)");
         runImport("pg_class", Files.writeString(directory.resolve("ids.csv"), "id\n7\n"))
