@@ -1,6 +1,7 @@
 package io.lockstep.jdbc;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -14,6 +15,8 @@ import org.postgresql.core.TransactionState;
 
 /** A pgjdbc connection to one node, and what its server session has seen of the driver's token. Any thread may collect the token. */
 final class NodeConnection {
+    static final String TOKEN_PARAMETER = "lockstep.token";
+
     final HostAndPort address;
     final BaseConnection connection;
     private final SharedToken driverToken;
@@ -36,6 +39,18 @@ final class NodeConnection {
 
     boolean isInTransaction() {
         return connection.getTransactionState() != TransactionState.IDLE;
+    }
+
+    String getReportedToken() {
+        return Strings.nullToEmpty(connection.getParameterStatus(TOKEN_PARAMETER));
+    }
+
+    /** Extends the reported token by the statements that were routed to other nodes. */
+    String collectCompleteToken() throws SQLException {
+        return driverToken
+                .collectCurrent()
+                .merge(SessionToken.decode(getReportedToken()))
+                .encode();
     }
 
     void markExposed() {
@@ -74,7 +89,7 @@ final class NodeConnection {
     void sendMissingToken() throws SQLException {
         SessionToken token = findMissingToken();
         if (token != null) {
-            setParameter("lockstep.token", token.encode());
+            setParameter(TOKEN_PARAMETER, token.encode());
             markSent(token);
         }
     }
@@ -97,11 +112,13 @@ final class NodeConnection {
                 ResultSet rows = statement.executeQuery("SHOW lockstep.commit_position")) {
             List<String> position = Splitter.on(':').splitToList(rows.next() ? rows.getString(1) : "");
             if (position.size() == 2) {
-                long clusterId = SessionToken.decode(connection.getParameterStatus("lockstep.token"))
-                        .clusterId();
+                long clusterId = SessionToken.decode(getReportedToken()).clusterId();
                 Map<Long, Long> positions = Map.of(Long.valueOf(position.get(0)), Long.valueOf(position.get(1)));
                 driverToken.mergeReported(new SessionToken(clusterId, 0, positions), SessionToken.EMPTY);
             }
+        } catch (SQLException failure) {
+            // The application's SQL has succeeded, and the whole token covers its commit too.
+            driverToken.mergeReported(SessionToken.decode(getReportedToken()), SessionToken.EMPTY);
         }
     }
 
@@ -121,7 +138,7 @@ final class NodeConnection {
             return;
         }
         hasTransactionToken &= isInTransaction();
-        String text = connection.getParameterStatus("lockstep.token");
+        String text = getReportedToken();
         if (applicationToken == null || !Objects.equals(text, reportedText)) {
             SessionToken reported = SessionToken.decode(text);
             reportedText = text;

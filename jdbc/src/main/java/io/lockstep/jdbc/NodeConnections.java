@@ -58,7 +58,10 @@ final class NodeConnections {
 
     /** Returns whether a statement would behave the same on a connection to another node. */
     boolean canRoute() throws SQLException {
-        return !hasSessionState && (primary.connection.getAutoCommit() || pinCount == 0) && !primary.isInTransaction();
+        return !isClosed
+                && !hasSessionState
+                && (primary.connection.getAutoCommit() || pinCount == 0)
+                && !primary.isInTransaction();
     }
 
     boolean hasSessionState() {
@@ -117,7 +120,13 @@ final class NodeConnections {
         connections.remove(broken.address, broken);
         sequences.forgetSession(broken);
         if (broken.equals(defaultConnection)) {
-            defaultConnection = connectToAny();
+            try {
+                defaultConnection = connectToAny();
+            } catch (SQLException unavailable) {
+                // Its SQLSTATE would misreport the outcome of the application's statement.
+                closeAll();
+                return false;
+            }
         }
         if (broken.equals(primary)) {
             defaultConnection.connection.setAutoCommit(isAutoCommit);
@@ -155,6 +164,13 @@ final class NodeConnections {
         isClosed = true;
         for (NodeConnection open : connections.values()) {
             closer.applyTo(open.connection);
+        }
+    }
+
+    void closeAll() throws SQLException {
+        isClosed = true;
+        for (NodeConnection open : connections.values()) {
+            open.connection.close();
         }
     }
 

@@ -1,11 +1,14 @@
 package io.lockstep.jdbc;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.reflect.AbstractInvocationHandler;
 import com.google.common.reflect.Reflection;
 import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
 
 /** Implements {@link Connection} by forwarding to {@link NodeConnections}. */
 final class RoutingConnection extends AbstractInvocationHandler {
@@ -35,7 +38,9 @@ final class RoutingConnection extends AbstractInvocationHandler {
             case "unwrap" -> {
                 connections.changePinCount(1);
                 connections.getPrimary().markExposed();
-                return callPrimary(call);
+                return ((Class<?>) requireNonNull(arguments[0])).isAssignableFrom(BaseConnection.class)
+                        ? Reflection.newProxy(BaseConnection.class, new UnwrappedConnection(connections))
+                        : callPrimary(call);
             }
             default -> {
                 if (!call.getName().startsWith("set") || method.getReturnType() != void.class) {

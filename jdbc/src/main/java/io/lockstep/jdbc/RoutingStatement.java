@@ -44,7 +44,8 @@ final class RoutingStatement extends AbstractInvocationHandler {
             "getWarnings",
             "clearWarnings",
             "cancel");
-    private static final Pattern SINGLE_SELECT = Pattern.compile("\\s*select\\b[^;]*;?\\s*", Pattern.CASE_INSENSITIVE);
+    private static final Pattern SINGLE_SELECT =
+            Pattern.compile("\\s*select\\b(?![^;]*setval)[^;]*;?\\s*", Pattern.CASE_INSENSITIVE);
     private static final int MAX_ATTEMPTS = 3;
 
     private final Connection owner;
@@ -57,6 +58,9 @@ final class RoutingStatement extends AbstractInvocationHandler {
     private volatile Statement current;
 
     private boolean pinsPrimary;
+
+    /** The token that the server session had when the current attempt was sent, or null until then. */
+    private @Nullable String tokenBeforeAttempt;
 
     RoutingStatement(Connection owner, NodeConnections connections, Topology topology, Invocation creation)
             throws SQLException {
@@ -143,52 +147,69 @@ final class RoutingStatement extends AbstractInvocationHandler {
         Route route = isRoutable ? topology.findRoute(sql).orElse(null) : null;
         for (int attempt = 1; ; attempt++) {
             NodeConnection node = isStateless ? selectNode(route) : baseNode;
+            tokenBeforeAttempt = null;
+            Object result;
             try {
                 if (route != null && !connections.isAutoCommit()) {
                     topology.refreshAddresses(node.connection);
                 }
-                Object result = route != null && route.readsView()
+                result = route != null && route.readsView()
                         ? executeViewRead(node, call, sql)
                         : executeAndCollectToken(node, call, sql, route != null);
-                if (route == null
-                        && connections.isAutoCommit()
-                        && SETS_TOKEN.matcher(sql).find()
-                        && MAY_COMMIT.matcher(sql).find()) {
-                    node.shareLastCommit();
-                }
-                if (isRoutable
-                        && route == null
-                        && !connections.hasSessionState()
-                        && !CONTROLS_TRANSACTION.matcher(sql).find()) {
-                    refreshRoute(sql, node);
-                }
-                return result;
             } catch (SQLException failure) {
-                // A routed statement contains no COMMIT, so the transaction that it started has had no effect.
-                boolean mayRetry = attempt < MAX_ATTEMPTS
-                        && (connections.isAutoCommit()
-                                ? (SINGLE_SELECT.matcher(sql).matches() || wasNotExecuted(call, failure))
-                                        && recording.isRepeatable()
-                                : route != null);
-                if (!isStateless
-                        || !(mayRetry || connections.isAutoCommit())
-                        || !node.connection.isClosed()
-                        || !connections.recoverFrom(node)) {
+                if (!node.connection.isClosed()) {
                     throw failure;
                 }
-                if (!mayRetry) {
+                boolean mayCommit = mayHaveCommitted(node, sql, failure);
+                // A routed statement contains no COMMIT, so the transaction that it started has had no effect.
+                boolean isRecoverable =
+                        isStateless && (connections.isAutoCommit() ? !mayCommit || isShutdown(failure) : route != null);
+                boolean hasRecovered = isRecoverable && connections.recoverFrom(node);
+                if (!hasRecovered) {
+                    // An abandoned write could otherwise commit after the connection's later ones.
+                    connections.closeAll();
+                }
+                if (mayCommit && (isShutdown(failure) || (isStateless && connections.isAutoCommit()))) {
                     throw new SQLException(
                             "lost the connection to " + node.address + "; the outcome of the statement is unknown",
                             "08007",
                             failure);
                 }
+                if (!hasRecovered || attempt == MAX_ATTEMPTS || !recording.isRepeatable()) {
+                    throw failure;
+                }
+                continue;
             }
+            if (route == null
+                    && connections.isAutoCommit()
+                    && SETS_TOKEN.matcher(sql).find()
+                    && MAY_COMMIT.matcher(sql).find()) {
+                node.shareLastCommit();
+                if (node.connection.isClosed() && !connections.hasSessionState() && !node.isInTransaction()) {
+                    connections.recoverFrom(node);
+                    return result;
+                }
+            }
+            if (isRoutable
+                    && route == null
+                    && !connections.hasSessionState()
+                    && !CONTROLS_TRANSACTION.matcher(sql).find()) {
+                refreshRoute(sql, node);
+            }
+            return result;
         }
     }
 
-    /** A node that shuts down closes a session between two requests, of which a batch may have several. */
-    private static boolean wasNotExecuted(Invocation call, SQLException failure) {
-        return "57P01".equals(failure.getSQLState()) && !call.getName().endsWith("Batch");
+    /** pgjdbc divides batches and long SQL into several requests. Each one that commits reports a new token. */
+    private boolean mayHaveCommitted(NodeConnection node, String sql, SQLException failure) {
+        return tokenBeforeAttempt != null
+                && !SINGLE_SELECT.matcher(sql).matches()
+                && !(isShutdown(failure) && tokenBeforeAttempt.equals(node.getReportedToken()));
+    }
+
+    /** A node that shuts down closes a session only between two requests, outside of a transaction. */
+    private static boolean isShutdown(SQLException failure) {
+        return "57P01".equals(failure.getSQLState());
     }
 
     /** A transaction runs at the leader of the shard that its first statement names, and otherwise at the default node. */
@@ -227,6 +248,7 @@ final class RoutingStatement extends AbstractInvocationHandler {
                 return executeWithToken(node, call, prefixToken);
             }
             switchTo(node.equals(baseNode) ? base : recording.createOn(node.connection));
+            tokenBeforeAttempt = node.getReportedToken();
             return call.applyTo(current);
         } finally {
             // Only SQL that has passed this test gets a route.
@@ -241,6 +263,7 @@ final class RoutingStatement extends AbstractInvocationHandler {
     private Object executeWithToken(NodeConnection node, Invocation call, SessionToken token) throws SQLException {
         PreparedStatement statement = recording.createWithToken(node.connection, token);
         switchTo(statement);
+        tokenBeforeAttempt = node.getReportedToken();
         statement.execute();
         node.markSent(token);
         boolean hasRows = statement.getMoreResults();

@@ -2,6 +2,8 @@ package io.lockstep.testing.jdbc;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.lockstep.gateway.token.Token;
 import io.lockstep.testing.process.TestCluster;
@@ -453,6 +455,97 @@ class RoutingDriverIT {
                     .contains("has shut down");
         } finally {
             cluster.startStoppedNodes();
+        }
+    }
+
+    @Test
+    void tokenOfTheUnwrappedConnectionCoversRoutedWrites() throws SQLException {
+        try (Connection writer = connect("&shareToken=false");
+                Connection reader = cluster.connect(0);
+                Statement settings = reader.createStatement()) {
+            for (int count = 1; count <= 200; count++) {
+                addPayment(writer, 8801);
+                settings.execute("SET lockstep.session = '%s'"
+                        .formatted(writer.unwrap(PGConnection.class).getParameterStatus("lockstep.token")));
+                assertThat(queryLong(reader, READ, 8801L)).isEqualTo(count);
+            }
+        }
+    }
+
+    @Test
+    void shutdownBeforeTheDriversOwnQueryDoesNotRepeatAWrite() throws Exception {
+        assertThat(incrementDuringShutdown(8802, "SHOW lockstep.token", "lockstep.commit_position"))
+                .isNull();
+    }
+
+    @Test
+    void shutdownBetweenTheRequestsOfLongSqlDoesNotRepeatAWrite() throws Exception {
+        assertThat(incrementDuringShutdown(8803, "SELECT 1; ".repeat(260) + "SELECT 'last'", "'last'"))
+                .isEqualTo("08007");
+    }
+
+    @Test
+    void failedReconnectionDoesNotReplaceTheResultOfAWrite() throws Exception {
+        try (Connection connection = connect(InterceptingSocketFactory.URL_OPTION);
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO lines VALUES (8804, 1)")) {
+            InterceptingSocketFactory.runBeforeSending("lockstep.route", socket -> {
+                InterceptingSocketFactory.refusesConnections = true;
+                socket.close();
+            });
+
+            assertThat(insert.executeUpdate()).isOne();
+            assertThat(connection.isClosed()).isTrue();
+        } finally {
+            InterceptingSocketFactory.refusesConnections = false;
+        }
+    }
+
+    @Test
+    void noWriteFollowsAnAbandonedOneOnItsConnection() throws Exception {
+        try (Connection lockHolder = cluster.connect(0);
+                Statement lock = lockHolder.createStatement();
+                Connection connection = connect("");
+                Statement statement = connection.createStatement()) {
+            lock.execute("BEGIN; INSERT INTO lines VALUES (8805, 1)");
+            connection.setNetworkTimeout(Runnable::run, 1000);
+
+            assertThatThrownBy(() -> statement.execute("INSERT INTO lines VALUES (8805, 2)"))
+                    .isInstanceOfSatisfying(
+                            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("08007"));
+            assertThatThrownBy(() -> addPayment(connection, 8805))
+                    .isInstanceOfSatisfying(
+                            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("08003"));
+        }
+    }
+
+    /** Stops the node before {@code trigger} is sent, checks that the write happened once, and returns the SQLSTATE or null. */
+    private static String incrementDuringShutdown(long basket, String followingSql, String trigger) throws Exception {
+        cluster.execute("INSERT INTO lines VALUES (" + basket + ", 0)");
+        try (Connection connection = connect(InterceptingSocketFactory.URL_OPTION);
+                Statement statement = connection.createStatement()) {
+            int nodeId = findPrimaryNodeId(connection);
+            InterceptingSocketFactory.runBeforeSending(trigger, _ -> shutDownNode(nodeId));
+            try {
+                SQLException failure = catchThrowableOfType(
+                        SQLException.class,
+                        () -> statement.execute(
+                                "UPDATE lines SET line = line + 1 WHERE basket = " + basket + "; " + followingSql));
+                assertThat(findPrimaryNodeId(connection)).isNotEqualTo(nodeId);
+                assertThat(queryLong(connection, SUM_LINES, basket)).isOne();
+                return failure == null ? null : failure.getSQLState();
+            } finally {
+                cluster.startStoppedNodes();
+            }
+        }
+    }
+
+    private static void shutDownNode(int nodeId) throws Exception {
+        ProcessHandle process = ProcessHandle.of(
+                        cluster.getStatus().get(nodeId).get("pid").asLong())
+                .orElseThrow();
+        process.destroy();
+        while (process.info().commandLine().isPresent()) {
+            Thread.sleep(50);
         }
     }
 
