@@ -21,4 +21,5 @@ An application without a pool must reconnect after `08007`. The abandoned write 
 
 ## Test
 
-`RoutingDriverIT.noWriteFollowsAnAbandonedOneOnItsConnection`.
+`RoutingDriverIT.noWriteFollowsAnAbandonedOneOnItsConnection`. The tester's script retries on the same connection, and now gets `08003`. A
+copy of it checks that no write is acknowledged on that connection after the abandoned one.

@@ -91,7 +91,7 @@ public final class PageRead {
                     .thenCompose(_ -> readRange(session, index, read, parameters, null));
         }
         LoopFuture<Page> earlyPage = readAhead == null ? null : readAhead.takePage(this, parameters, formats);
-        if (earlyPage == null) {
+        if (earlyPage == null || !session.token().isSchemaCurrent(catalogVersion)) {
             return readRange(session, index, read, parameters, null);
         }
         if (earlyPage.hasSucceeded() && earlyPage.resultNow().next() == null) {
@@ -101,7 +101,7 @@ public final class PageRead {
         return session.cancellation()
                 .awaitCompletion(earlyPage)
                 .thenCompose(_ -> earlyPage.hasSucceeded()
-                        ? new Pager(session, read, null).run(earlyPage.resultNow())
+                        ? new Pager(session, read, catalogVersion, null).run(earlyPage.resultNow())
                         : readRange(session, index, read, parameters, null));
     }
 
@@ -173,16 +173,17 @@ public final class PageRead {
         return sendPages(session, read, request);
     }
 
-    private static LoopFuture<Void> sendPages(Session session, PreparedRead read, @Nullable ReadRequest request) {
+    private LoopFuture<Void> sendPages(Session session, PreparedRead read, @Nullable ReadRequest request) {
         if (request == null) {
             return complete(session, 0);
         }
-        boolean isCovered = request.isExactCut() || !session.token().hasPositions();
+        boolean isCovered = request.isExactCut()
+                || (!session.token().hasPositions() && session.token().isSchemaCurrent(catalogVersion));
         Page page = isCovered ? read.tryRead(request, session.output()) : null;
         if (page != null && page.next() == null) {
             return completeWithPage(session, page);
         }
-        return new Pager(session, read, request).run(page);
+        return new Pager(session, read, catalogVersion, request).run(page);
     }
 
     private static LoopFuture<Void> completeWithPage(Session session, Page page) {

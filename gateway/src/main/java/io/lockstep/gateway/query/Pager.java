@@ -24,12 +24,14 @@ final class Pager {
 
     private final Session session;
     private final PreparedRead read;
+    private final long catalogVersion;
     private @Nullable ReadRequest nextRequest;
     private @Nullable Cancellable pin;
     private long rowCount;
     private long pageStartNanos;
 
-    Pager(Session session, PreparedRead read, @Nullable ReadRequest request) {
+    Pager(Session session, PreparedRead read, long catalogVersion, @Nullable ReadRequest request) {
+        this.catalogVersion = catalogVersion;
         this.session = session;
         this.read = read;
         this.nextRequest = request;
@@ -86,6 +88,9 @@ final class Pager {
         }
         if (!request.isExactCut() && token.hasPositions()) {
             return token.awaitCoverageWithin(remainingNanos).thenCompose(_ -> readPage(mayWaitLocally));
+        }
+        if (!request.isExactCut() && !token.isSchemaCurrent(catalogVersion)) {
+            return token.confirmSchema(catalogVersion).thenCompose(_ -> readPage(mayWaitLocally));
         }
         Page page = read.tryRead(request, session.output());
         if (page == null) {

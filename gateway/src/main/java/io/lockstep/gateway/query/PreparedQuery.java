@@ -158,7 +158,10 @@ public final class PreparedQuery {
         // positions.
         boolean isLatest = scansAllShards || session.settings().readsLatest();
         if (!needsSnapshot && !transaction.isolation().holdsOneCut()) {
-            return session.token().awaitCoverage(isLatest).thenApply(_ -> execute(context, null, LockedRows.NONE));
+            return session.token()
+                    .awaitCoverage(isLatest)
+                    .thenCompose(_ -> session.token().confirmSchema(catalog.version()))
+                    .thenApply(_ -> execute(context, null, LockedRows.NONE));
         }
         return LockedRows.readTables(session, catalog, scannedTables)
                 .thenCompose(lockedRows -> lockedRows.openSource(

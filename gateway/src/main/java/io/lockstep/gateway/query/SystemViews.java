@@ -107,7 +107,7 @@ public final class SystemViews {
                 ? session.token()
                         .awaitCoverage(true)
                         .thenCompose(_ -> session.token().awaitNode())
-                : LoopFuture.DONE;
+                : session.token().awaitSchema();
         return freshness.thenCompose(_ -> {
             SystemCatalog catalog = new SystemCatalog(session.transaction().getCatalog());
             LoopFuture<List<Object[]>> rows = new LoopFuture<>();

@@ -13,6 +13,7 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,10 @@ public final class SessionToken {
     private final ClusterView cluster;
     private final Token token = new Token();
     private final Token.Coverage coverage = this::findFirstCoveringCut;
+
+    /** The newest cut that the session has from another node. It may have a schema that this node lacks. */
+    private long importedCut;
+
     private long lastReadCut = Token.NO_CUT;
     private int lastCommitShardId;
     private long lastCommitIndex;
@@ -65,7 +70,10 @@ public final class SessionToken {
         long timeoutNanos = session.settings().waitTimeoutNanos();
         return session.cancellation()
                 .startOperation(() -> lane.controller().fetchFreshCut(timeoutNanos))
-                .thenAccept(token::addCut)
+                .thenAccept(freshCut -> {
+                    token.addCut(freshCut);
+                    importedCut = Math.max(importedCut, freshCut);
+                })
                 .thenCompose(_ -> awaitPositions(NO_SHARD));
     }
 
@@ -122,6 +130,26 @@ public final class SessionToken {
         return token.cut() > cluster.latestCut().number();
     }
 
+    /** Returns whether a plan of {@code catalogVersion} reflects every schema change that a covered token does. */
+    public boolean isSchemaCurrent(long catalogVersion) {
+        return importedCut <= cluster.latestCut().number()
+                && cluster.metadata().catalog().version() <= catalogVersion;
+    }
+
+    /** Waits until this node has the schema changes that the session may know of. */
+    public LoopFuture<Void> awaitSchema() {
+        return importedCut <= cluster.latestCut().number() ? LoopFuture.DONE : awaitNode();
+    }
+
+    /** Waits until {@link #isSchemaCurrent}, or fails with {@link ShardResult#STALE_PLAN}. */
+    public LoopFuture<Void> confirmSchema(long catalogVersion) {
+        return awaitSchema().thenRun(() -> {
+            if (!isSchemaCurrent(catalogVersion)) {
+                throw new SqlException(ShardResult.STALE_PLAN);
+            }
+        });
+    }
+
     public LoopFuture<Void> awaitNode() {
         long cutNumber = token.cut();
         return session.awaitThresholds(
@@ -151,10 +179,12 @@ public final class SessionToken {
         Token other = text.isEmpty() ? new Token() : Token.decode(text, metadata.clusterId(), metadata.shardCount());
         if (replacesSession) {
             token.clear();
+            importedCut = 0;
             lastReadCut = Token.NO_CUT;
             lastCommitIndex = 0;
         }
         token.addAll(other);
+        importedCut = Math.max(importedCut, other.cut());
     }
 
     boolean isCoveredBy(Cut cut) {

@@ -3,6 +3,7 @@ package io.lockstep.gateway.session;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.plan.SessionCommand.Isolation;
 import io.lockstep.sql.plan.SessionCommand.TransactionModes;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,12 @@ public final class TransactionIsolation {
 
     /** Returns whether all statements read at one cut. */
     public boolean holdsOneCut() {
-        return session.coordinator().isInBlock() && isReadOnly();
+        return session.coordinator().isInBlock() && (isReadOnly() || isRepeatableReader());
+    }
+
+    /** A user who cannot write gets repeatable reads from a cut, because a lock would let that user block writers. */
+    private boolean isRepeatableReader() {
+        return !session.hasPrivilege(Privilege.WRITE) && getLevel() != Isolation.READ_COMMITTED;
     }
 
     /** Returns whether a read must hold the lock on its shard key value. */
@@ -40,6 +46,7 @@ public final class TransactionIsolation {
                         || session.coordinator().rows().isActive()
                         || hasWrite)
                 && !isReadOnly()
+                && session.hasPrivilege(Privilege.WRITE)
                 && getLevel() != Isolation.READ_COMMITTED;
     }
 

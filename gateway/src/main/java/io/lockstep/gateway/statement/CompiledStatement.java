@@ -127,10 +127,11 @@ final class CompiledStatement {
                     bound.parameterTypes().size(),
                     newer -> {
                         BoundStatement rebound = rebinder.apply(newer);
-                        if (!listInputTypes(rebound).equals(listInputTypes(bound))) {
+                        if (!listInputTypes(rebound).equals(listInputTypes(bound))
+                                || !ResultColumn.haveEqualNamesAndTypes(bound.columns(), rebound.columns())) {
                             throw new SqlException(
                                     SqlState.SERIALIZATION_FAILURE,
-                                    "a concurrent schema change altered the types of the statement's input");
+                                    "a concurrent schema change altered the statement's input or result");
                         }
                         return requireNonNull(findWrite(rebound.command()));
                     });

@@ -1,6 +1,5 @@
 package io.lockstep.gateway.statement;
 
-import com.google.common.collect.Lists;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.pgwire.BackendMessages;
@@ -19,7 +18,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A statement as one client has prepared it. Its parameter and result types stay fixed across schema changes. */
+/** A statement as one client has prepared it. Its parameter types and result columns stay fixed across schema changes. */
 public final class PreparedStatement {
     private static final int MAX_NARROW_PADDING = 256;
 
@@ -130,18 +129,14 @@ public final class PreparedStatement {
 
     private CompiledStatement adoptCompiled(CompiledStatement current) {
         if (!current.equals(compiled)) {
-            if (!listResultTypes(current).equals(listResultTypes(compiled))
+            if (!ResultColumn.haveEqualNamesAndTypes(
+                            current.bound().columns(), compiled.bound().columns())
                     || !current.bound().parameterTypes().equals(parameterTypes())) {
                 throw new SqlException(BackendMessages.CHANGED_RESULT_TYPE);
             }
             compiled = current;
         }
         return current;
-    }
-
-    private static List<SqlType> listResultTypes(CompiledStatement statement) {
-        List<ResultColumn> resultColumns = statement.bound().columns();
-        return resultColumns == null ? List.of() : Lists.transform(resultColumns, ResultColumn::type);
     }
 
     PreparedStatement withColumns(List<ResultColumn> cursorColumns) {

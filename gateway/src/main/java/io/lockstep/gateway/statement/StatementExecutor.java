@@ -23,6 +23,7 @@ import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.ExpressionFactory;
 import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.SqlType;
@@ -355,6 +356,9 @@ public final class StatementExecutor {
         }
         if (target.compiled().command() instanceof Command.Execute) {
             throw SqlException.unsupported("EXECUTE of an EXECUTE statement");
+        }
+        if (!ResultColumn.haveEqualNamesAndTypes(caller.statement().columns(), target.columns())) {
+            throw new SqlException(BackendMessages.CHANGED_RESULT_TYPE);
         }
         StatementContext context =
                 new StatementContext(session, caller.parameters().decode());

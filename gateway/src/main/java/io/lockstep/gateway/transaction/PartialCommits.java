@@ -11,13 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reports the failure of an operation that commits in several parts. */
 public final class PartialCommits {
-    /** These codes promise that nothing was written, and clients retry on them. */
-    private static final ImmutableSet<String> NOTHING_WRITTEN = ImmutableSet.of(
-            SqlState.SERIALIZATION_FAILURE,
-            SqlState.DEADLOCK_DETECTED,
-            SqlState.INSUFFICIENT_RESOURCES,
-            SqlState.CANNOT_CONNECT_NOW,
-            SqlState.LOCK_NOT_AVAILABLE);
+    /**
+     * The SQLSTATE classes that blame the statement or its data. Clients retry on other codes, assuming that nothing was written.
+     */
+    private static final ImmutableSet<String> STATEMENT_ERROR_CLASSES =
+            ImmutableSet.of("0A", "21", "22", "23", "25", "26", "2B", "34", "3B", "3F", "42", "54");
 
     private PartialCommits() {}
 
@@ -35,7 +33,10 @@ public final class PartialCommits {
 
     /** Returns {@code error} extended by the statement that {@code committedPart} stays committed. */
     public static SqlError describe(SqlError error, String committedPart) {
-        boolean isMisleading = NOTHING_WRITTEN.contains(error.sqlState());
+        boolean isMisleading =
+                !STATEMENT_ERROR_CLASSES.contains(error.sqlState().substring(0, 2))
+                        && !error.sqlState().equals(SqlState.QUERY_CANCELED)
+                        && !error.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
         return new SqlError(
                 isMisleading ? SqlState.TRANSACTION_RESOLUTION_UNKNOWN : error.sqlState(),
                 error.message() + " (already committed: " + committedPart + ")",

@@ -138,10 +138,13 @@ public final class PreparedWrite implements ShardCall.Replanner {
         return ShardPlan.ofWrite(catalog, usedParameters.renumberParameters(rebindPlan(catalog)));
     }
 
-    /** Like {@link #replan}, for a statement that may have committed rows, so that its names must keep their meaning. */
+    /** Like {@link #replan}, for rows that were read under the old plan, so that its names must keep their meaning. */
     ShardPlan replanRemainingRows(Catalog catalog) {
         WritePlan rebound = rebindPlan(catalog);
-        if (!describeTarget(rebound).equals(describeTarget(command.plan()))) {
+        // The source may have read the table through a view.
+        boolean hasLostSourceRows =
+                source != null && catalog.getTable(rebound.tableId()).storageId() != table.storageId();
+        if (hasLostSourceRows || !describeTarget(rebound).equals(describeTarget(command.plan()))) {
             throw createSchemaChangeError();
         }
         return ShardPlan.ofWrite(catalog, usedParameters.renumberParameters(rebound));
@@ -207,7 +210,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
     }
 
     ShardCall createRowsCall(byte[] parameters, byte[] packedRows, boolean isPartial) {
-        return ShardCall.ofWrite(shardPlan, parameters, packedRows, isPartial, this);
+        return ShardCall.ofWrite(shardPlan, parameters, packedRows, isPartial, this::replanRemainingRows);
     }
 
     /** Returns whether a shard may refuse the statement because it changes an {@link ImmutableKey}. */
@@ -249,7 +252,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
         return List.of(
                 write.plan().shardKey(),
                 write.computedParameters(),
-                write.source() == null ? List.of() : write.source().types(),
+                write.source() == null ? List.of() : Plans.stripTables(write.source()),
                 write.plan().returning().stream().map(Expression::type).toList());
     }
 

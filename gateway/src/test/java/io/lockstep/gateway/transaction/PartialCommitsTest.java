@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PartialCommitsTest {
     @Test
@@ -14,5 +16,21 @@ class PartialCommitsTest {
         SqlError described = PartialCommits.describe(deadlock, "5 rows");
         assertThat(described.sqlState()).isEqualTo(SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
         assertThat(described.hint()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "53200, 08007",
+        "53100, 08007",
+        "57P01, 08007",
+        "72000, 08007",
+        "XX000, 08007",
+        "23505, 23505",
+        "57014, 57014"
+    })
+    void onlyErrorsThatTheClientCausedKeepTheirCode(String cause, String expected) {
+        assertThat(PartialCommits.describe(new SqlError(cause, "failure"), "5 rows")
+                        .sqlState())
+                .isEqualTo(expected);
     }
 }

@@ -2,6 +2,7 @@ package io.lockstep.sql.plan;
 
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
@@ -213,5 +214,23 @@ public final class Plans {
 
     public static <T> List<T> mapAll(List<T> elements, UnaryOperator<T> mapper) {
         return elements.stream().map(mapper).toList();
+    }
+
+    /** Removes what does not affect a scan's rows, so that the results are equal across a renamed or added column. */
+    public static Plan stripTables(Plan plan) {
+        if (plan instanceof Plan.TableScan scan) {
+            List<TableColumn> columns = scan.types().stream()
+                    .map(type -> TableColumn.of("", type, false))
+                    .toList();
+            return new Plan.TableScan(
+                    Table.of(scan.table().storageId(), "", columns, scan.table().primaryKey()), scan.columns());
+        }
+        return mapExpressions(
+                mapInputs(plan, Plans::stripTables),
+                root -> Expressions.rewrite(
+                        root,
+                        node -> node instanceof Expression.Subquery subquery
+                                ? subquery.withPlan(stripTables(subquery.plan()))
+                                : node));
     }
 }

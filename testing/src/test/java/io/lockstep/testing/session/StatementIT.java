@@ -162,6 +162,19 @@ class StatementIT extends TwoSessionFixture {
     }
 
     @Test
+    void repeatableReadOfAReadOnlyUserBlocksNoWriter() throws Exception {
+        first.execute("CREATE USER analyst PASSWORD 'right'", "SET lock_timeout = '20s'");
+        String query = bind("SELECT balance FROM accounts WHERE id = @");
+        try (SqlSession analyst = connectAs("analyst", "right")) {
+            analyst.execute("BEGIN ISOLATION LEVEL REPEATABLE READ", query);
+
+            first.execute(bind("UPDATE accounts SET balance = 5 WHERE id = @"));
+
+            assertThat(analyst.query(query)).isEqualTo("100");
+        }
+    }
+
+    @Test
     void droppingAUserEndsItsFeedsAndReleasesItsLocks() throws Exception {
         first.execute("CREATE USER leaver PASSWORD 'right'", "GRANT write TO leaver");
         try (SqlSession subscriber = connectAs("leaver", "right");

@@ -7,12 +7,15 @@ import io.lockstep.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A statement is planned again, and does not fail, if the schema changes in a way that does not affect it. */
+/** A statement is planned again after a schema change, and fails only if that changes what it has relied on. */
 class StalePlanSimulationTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final String INCREMENT = "UPDATE counters SET n = n + 1 WHERE k = 1";
@@ -43,20 +46,63 @@ class StalePlanSimulationTest {
                 "SELECT sum(n) FROM counters"
             })
     void everyStatementOfAWaitingRequestIsPlannedAgain(String secondStatement) {
+        SqlClient.Response response =
+                executeAcrossDdl("ALTER TABLE counters ADD note text", INCREMENT, secondStatement);
+
+        assertThat(response.message()).isNull();
+        assertThat(cluster.executeSql(0, "SELECT n FROM counters WHERE k = 1")).containsExactly("1");
+    }
+
+    @Test
+    void sourceRowsSurviveAnAddedColumn() {
+        SqlClient.Response response =
+                executeAcrossDdl("ALTER TABLE counters ADD note text", "UPDATE counters SET n = 5 WHERE n = 0");
+
+        assertThat(response.tags()).containsExactly("UPDATE 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO items SELECT 1, 2, 30, 40 FROM spare | ALTER TABLE items ADD c int; ALTER TABLE items DROP a
+            DELETE FROM items WHERE a = 10                   | ALTER TABLE items RENAME TO old; ALTER TABLE spare RENAME TO items
+            UPDATE items SET id = 7 WHERE a = 10             | ALTER TABLE items RENAME a TO c; ALTER TABLE items RENAME b TO a
+            INSERT INTO items SELECT k, 2, a, b FROM items   | TRUNCATE items
+            DELETE FROM items WHERE k = 1 RETURNING *        | ALTER TABLE items ADD c int; ALTER TABLE items DROP a
+            """)
+    void writeFailsIfItsRowsWouldChangeTheirMeaning(String write, String ddl) {
+        for (String table : List.of("items", "spare")) {
+            cluster.executeSql(
+                    1,
+                    "CREATE TABLE " + table
+                            + " (k int REFERENCES counters, id int, a int, b int, PRIMARY KEY (k, id))");
+            cluster.executeSql(1, "INSERT INTO " + table + " VALUES (1, 1, 10, 20)");
+        }
+
+        assertThat(executeAcrossDdl(ddl, write).sqlState()).isEqualTo("40001");
+    }
+
+    @Test
+    void preparedQueryFailsIfItsColumnsHaveOtherNames() {
+        SqlClient client = new SqlClient(cluster, 0);
+        cluster.executeAndWait(client, TIMEOUT, "PREPARE everything AS SELECT * FROM counters");
+        cluster.executeSql(0, "ALTER TABLE counters ADD stock int", "ALTER TABLE counters DROP n");
+
+        assertThat(cluster.executeAndWait(client, TIMEOUT, "EXECUTE everything").sqlState())
+                .isEqualTo("0A000");
+    }
+
+    /** Commits {@code ddl} while {@code statements} wait for the lock on the shard key value 1. */
+    private SqlClient.Response executeAcrossDdl(String ddl, String... statements) {
         SqlClient lockHolder = new SqlClient(cluster, 0);
         cluster.executeAndWait(lockHolder, TIMEOUT, "BEGIN", INCREMENT);
         List<SqlClient.Response> responses = new ArrayList<>();
         new SqlClient(cluster, 1)
-                .execute(
-                        List.of(new SqlClient.Statement(INCREMENT), new SqlClient.Statement(secondStatement)),
-                        TIMEOUT,
-                        responses::add);
+                .execute(Stream.of(statements).map(SqlClient.Statement::new).toList(), TIMEOUT, responses::add);
         simulation.runFor(Duration.ofMillis(100));
-        cluster.executeSql(0, "ALTER TABLE counters ADD note text");
+
+        cluster.executeSql(0, ddl.split("; "));
         cluster.executeAndWait(lockHolder, TIMEOUT, "ROLLBACK");
         simulation.runUntil(() -> !responses.isEmpty(), TIMEOUT);
-
-        assertThat(responses.getFirst().message()).isNull();
-        assertThat(cluster.executeSql(0, "SELECT n FROM counters WHERE k = 1")).containsExactly("1");
+        return responses.getFirst();
     }
 }

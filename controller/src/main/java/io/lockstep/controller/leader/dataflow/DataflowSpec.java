@@ -11,7 +11,6 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
-import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
@@ -103,18 +102,6 @@ public record DataflowSpec(
 
     /** Compares encodings because literals may be arrays. */
     private static byte[] computeFingerprint(Plan plan) {
-        return Codec.of(Plan.class).encode(stripTables(plan));
-    }
-
-    /** Removes what does not affect a scan's rows, so that renaming or adding a column rebuilds nothing. */
-    private static Plan stripTables(Plan plan) {
-        if (plan instanceof Plan.TableScan scan) {
-            List<TableColumn> columns = scan.types().stream()
-                    .map(type -> TableColumn.of("", type, false))
-                    .toList();
-            return new Plan.TableScan(
-                    Table.of(scan.table().storageId(), "", columns, scan.table().primaryKey()), scan.columns());
-        }
-        return Plans.mapInputs(plan, DataflowSpec::stripTables);
+        return Codec.of(Plan.class).encode(Plans.stripTables(plan));
     }
 }
