@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 
 /** Transactions with DDL, as other sessions see them and after a crash of their gateway. */
 class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
-    private static final int GATEWAY_ID = 3;
     private static final String REFILL =
             "INSERT INTO prices VALUES (1, 1, 'new'); UPDATE migrations SET version = 'new' WHERE k = 1";
 
@@ -25,8 +24,7 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
 
     @BeforeEach
     void createTables() {
-        startCluster(4, DEFAULT_SETTINGS, id -> id == GATEWAY_ID ? List.of(Role.GATEWAY) : List.of(Role.values()));
-        owner = openSession(GATEWAY_ID);
+        owner = startClusterWithGateway();
         other = openSession(0);
         owner.execute(
                 "CREATE TABLE shops (k int, id int, name text, PRIMARY KEY (k, id))",
@@ -152,13 +150,5 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
                     + other.execute("SELECT version FROM prices WHERE k = 1"));
             createTables();
         }
-    }
-
-    private void crashGateway() {
-        simulation.node(GATEWAY_ID).kill();
-        runForSeconds(2);
-        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
-        cluster.startNodesAndWait();
-        runForSeconds(40);
     }
 }

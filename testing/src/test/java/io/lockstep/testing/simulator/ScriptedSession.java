@@ -32,6 +32,14 @@ final class ScriptedSession {
         return awaitResult();
     }
 
+    int queryInt(String sql) {
+        return Integer.parseInt(execute(sql));
+    }
+
+    int findKeyOfShard(int shardId) {
+        return queryInt("SELECT min(g) FROM generate_series(1, 999) g WHERE lockstep.shard_of(g) = " + shardId);
+    }
+
     void sendQuery(String sql) {
         sendMessages(new FrontendMessages().addQuery(sql));
     }

@@ -1,11 +1,15 @@
 package io.lockstep.testing.simulator;
 
+import io.lockstep.simulation.SimulatedNetwork;
+import io.lockstep.protocol.stream.StreamMessage;
+import java.nio.charset.StandardCharsets;
+import io.lockstep.protocol.stream.Frame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Views and their audit over rows that an expression cannot evaluate, or whose equal values differ in spelling. */
+/** Views and their audit over rows that are hard to evaluate or to compare. */
 class ViewEvaluationSimulationTest extends ScriptedSimulationBase {
     private ScriptedSession session;
 
@@ -59,5 +63,46 @@ class ViewEvaluationSimulationTest extends ScriptedSimulationBase {
 
         knownBug.expectFailure("but was: \"f\"");
         assertThat(isEqual).isEqualTo("t");
+    }
+
+    @Test
+    void verifyReportsAWrongIndexKey() {
+        session.execute("CREATE TABLE accounts (name text PRIMARY KEY)", "CREATE MATERIALIZED VIEW names AS TABLE accounts");
+        simulation.network().setInterceptor((_, _, message) -> message instanceof StreamMessage.Frames batch
+                ? new StreamMessage.Frames(batch.subscriptionIds(),
+                        batch.frames().stream().map(ViewEvaluationSimulationTest::corruptIndexKey).toList(), batch.progress())
+                : message);
+        session.execute("INSERT INTO accounts VALUES ('customer-2')");
+        runForSeconds(1);
+        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
+        assertThat(cluster.nodeIds())
+                .map(nodeId -> openSession(nodeId).query("SELECT name FROM names WHERE name = 'customer-3'"))
+                .contains("customer-2");
+        String hasMismatch = session.execute("SELECT lockstep.verify('names') ->> 'mismatch_count' <> '0'");
+
+        knownBug.expectFailure("but was: \"f\"");
+        assertThat(hasMismatch).isEqualTo("t");
+    }
+
+    @Test
+    void acceptedRowDoesNotBlockAView() {
+        session.execute(
+                "CREATE TABLE documents (id int PRIMARY KEY, size int)",
+                "CREATE MATERIALIZED VIEW bodies AS SELECT repeat('x', size) AS body, id FROM documents",
+                "INSERT INTO documents VALUES (1, 1)");
+        // The index key of this row exceeds its limit, so the write may be refused.
+        session.query("INSERT INTO documents VALUES (2, 5000000)");
+        runForSeconds(30);
+        String result = session.query("SELECT id FROM bodies WHERE body = 'x'");
+
+        knownBug.expectFailure("ERROR 54000");
+        assertThat(result).isEqualTo("1");
+    }
+
+    /** A text in a key follows the tag 0x35, whereas the row's own copy follows its length. */
+    private static Frame corruptIndexKey(Frame frame) {
+        byte[] payload = new String(frame.payload(), StandardCharsets.ISO_8859_1)
+                .replace("5customer-2", "5customer-3").getBytes(StandardCharsets.ISO_8859_1);
+        return new Frame(frame.firstCut(), frame.cut(), frame.part(), frame.isLast(), payload);
     }
 }

@@ -1,0 +1,119 @@
+package io.lockstep.testing.simulator;
+
+import com.google.common.collect.HashMultiset;
+import io.lockstep.simulation.SimulatedNetwork;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.lockstep.protocol.cluster.Role;
+import com.google.common.collect.Multiset;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import io.lockstep.protocol.cluster.ClusterSettings;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import io.lockstep.sql.SqlState;
+
+/** Writes continue while the controller, on three nodes of its own, has no majority. */
+class ControllerOutageSimulationTest extends ScriptedSimulationBase {
+    private final Multiset<String> writeOutcomes = HashMultiset.create();
+    private ScriptedSession session;
+    private int lastProductId;
+
+    @BeforeEach
+    void createTable() {
+        startCluster(6, new ClusterSettings(2, 3, 1, 3, 1, 1, 300),
+                id -> id < 3 ? List.of(Role.CONTROLLER) : List.of(Role.SHARD, Role.PROJECTOR, Role.VIEW, Role.GATEWAY));
+        session = openSession(3);
+        session.execute("CREATE TABLE products (id int PRIMARY KEY)");
+    }
+
+    @Test
+    void writeMayReferenceAnOldRow() {
+        int productId = session.findKeyOfShard(0);
+        int orderId = session.findKeyOfShard(1);
+        session.execute(
+                "CREATE TABLE orders (id int PRIMARY KEY, product_id int REFERENCES products)",
+                "INSERT INTO products VALUES (" + productId + ")");
+        runForSeconds(5);
+        killControllerMajority();
+        session.execute("INSERT INTO orders VALUES (" + productId + ", NULL)");
+        runForSeconds(130);
+        String result = openSession(3).query("INSERT INTO orders VALUES (" + orderId + ", " + productId + ") RETURNING 1");
+
+        knownBug.expectFailure("ERROR 55P03");
+        assertThat(result).isEqualTo("1");
+    }
+
+    @Test
+    void identityColumnKeepsProducingValues() {
+        String insert = "INSERT INTO tickets DEFAULT VALUES RETURNING 1";
+        session.execute("CREATE TABLE tickets (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY)", insert);
+        killControllerMajority();
+        String result = "1";
+        for (int i = 0; i < 100 && result.equals("1"); i++) {
+            session.execute("SET lockstep.session = ''");
+            result = session.query(insert);
+        }
+
+        knownBug.expectFailure("ERROR 08007");
+        assertThat(result).isEqualTo("1");
+    }
+
+    @Test
+    void deadlockIsResolved() {
+        ScriptedSession other = openSession(4);
+        String first = "INSERT INTO products VALUES (" + session.findKeyOfShard(0) + ") RETURNING 1";
+        String second = "INSERT INTO products VALUES (" + session.findKeyOfShard(1) + ") RETURNING 1";
+        killControllerMajority();
+        session.execute("SET lockstep.atomicity = 'per_key'", "SET lock_timeout = '20s'", "BEGIN", first);
+        other.execute("SET lockstep.atomicity = 'per_key'", "SET lock_timeout = '20s'", "BEGIN", second);
+        session.sendQuery(second);
+        other.sendQuery(first);
+        List<String> results = List.of(session.awaitResult(), other.awaitResult());
+
+        knownBug.expectFailure("ERROR 55P03");
+        assertThat(results).containsExactlyInAnyOrder("1", "ERROR 40P01");
+    }
+
+    @Test
+    void pacingEndsWhenTheViewHasCaughtUp() {
+        session.execute("CREATE MATERIALIZED VIEW copies AS SELECT id FROM products");
+        // The view applies 200 of the 600 rows that the clients offer per second.
+        simulation.network().setInterceptor(new FrameThrottle(simulation, Duration.ofMillis(5).toNanos()));
+        startWriters(10);
+        cluster.waitUntil(Duration.ofSeconds(10), () -> session.queryInt("SELECT count(*) FROM lockstep.view_positions WHERE lag_ms > 1200") > 0 ? "" : "no lag");
+        killControllerMajority();
+        runForSeconds(25);
+        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
+        writeOutcomes.clear();
+        startWriters(5);
+ runForSeconds(10);
+
+        knownBug.expectFailure(SqlState.INSUFFICIENT_RESOURCES);
+        assertThat(writeOutcomes.elementSet()).containsOnly("committed");
+    }
+
+    private void killControllerMajority() {
+        simulation.node(0).kill();
+        simulation.node(1).kill();
+        runForSeconds(5);
+    }
+
+    private void startWriters(int seconds) {
+        long endNanos = simulation.nowNanos() + Duration.ofSeconds(seconds).toNanos();
+        for (int i = 0; i < 300; i++) {
+            scheduleWrite(new SqlClient(cluster, 3), endNanos);
+        }
+    }
+
+    private void scheduleWrite(SqlClient client, long endNanos) {
+        simulation.schedule(simulation.random().nextLong(Duration.ofSeconds(1).toNanos()), () -> {
+            if (simulation.nowNanos() < endNanos) {
+                String sql = "SET lockstep.session = ''; INSERT INTO products VALUES (" + ++lastProductId + ")";
+                client.sendRequest(new FrontendMessages().addQuery(sql), SqlClient.NO_TIMEOUT, response -> {
+                    writeOutcomes.add(response.isSuccess() ? "committed" : response.sqlState());
+                    scheduleWrite(client, endNanos);
+                });
+            }
+        });
+    }
+}

@@ -1,0 +1,168 @@
+package io.lockstep.testing.simulator;
+
+import io.lockstep.replication.raft.RaftMessage;
+import io.lockstep.replication.host.RaftBatch;
+import io.lockstep.simulation.SimulatedNetwork;
+import io.lockstep.runtime.codec.Codec;
+import io.lockstep.simulation.SimulatedNode;
+import io.lockstep.protocol.cluster.Role;
+import org.junit.jupiter.api.Test;
+import io.lockstep.runtime.BulkMessage;
+import java.util.Base64;
+import io.lockstep.runtime.Message;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Duration;
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.shard.ShardMessage;
+
+/** A cluster in which one node has a full disk, a slow disk or a slow link, or one shard has no replica left. */
+class DegradedNodeSimulationTest extends ScriptedSimulationBase {
+    private static final String CREATE_TABLE = "CREATE TABLE items (k int, i int, body text, PRIMARY KEY (k, i))";
+    private static final String SELECT_LEADER = "SELECT leader_node_id FROM lockstep.shards WHERE shard_id = 0";
+
+    private long linkBusyUntilNanos;
+
+    @Test
+    void leaderWithAFullDiskStepsDown() {
+        ScriptedSession session = startCluster();
+        session.execute(CREATE_TABLE);
+        runForSeconds(10);
+        simulation.node(session.queryInt(SELECT_LEADER)).disk().setUsableBytes(0);
+        runForSeconds(60);
+        String result = session.query("INSERT INTO items VALUES (" + session.findKeyOfShard(0) + ", 1) RETURNING i");
+
+        knownBug.expectFailure("ERROR 53000");
+        assertThat(result).isEqualTo("1");
+    }
+
+    @Test
+    void leaderWithASlowDiskStepsDown() {
+        ScriptedSession session = startCluster();
+        session.execute(CREATE_TABLE);
+        runForSeconds(10);
+        int slowNodeId = session.queryInt(SELECT_LEADER);
+        simulation.node(slowNodeId).setMaxBlockingTime(Duration.ofSeconds(1));
+        writeToShardZero(session, Duration.ofMinutes(1));
+        int leaderId = session.queryInt(SELECT_LEADER);
+
+        knownBug.expectFailure("not to be equal to");
+        assertThat(leaderId).isNotEqualTo(slowNodeId);
+    }
+
+    @Test
+    void deleteIsAcceptedWhileDisksAreAlmostFull() {
+        ScriptedSession session = startCluster();
+        session.execute(CREATE_TABLE, "INSERT INTO items VALUES (1, 1)");
+        cluster.nodeIds().forEach(nodeId -> simulation.node(nodeId).disk().setUsableBytes(200 << 20));
+        runForSeconds(10);
+        assertThat(session.query("INSERT INTO items VALUES (1, 2)")).startsWith("ERROR 53");
+        String result = session.query("DELETE FROM items WHERE k = 1 RETURNING i");
+
+        knownBug.expectFailure("ERROR 53000");
+        assertThat(result).isEqualTo("1");
+    }
+
+    @Test
+    void nodeWithASlowDiskCanBeDrained() {
+        ScriptedSession session = startCluster(4);
+        insertRowsAndTruncateLogs(session);
+        int slowNodeId = session.queryInt(SELECT_LEADER);
+        // An export starts with about four fsyncs, here of 600 ms each. The simulated state store has none to delay.
+        delayFirstSnapshotChunks(slowNodeId, Duration.ofMillis(2400));
+        session.execute("ALTER SYSTEM SET drain_node = " + slowNodeId);
+        writeToShardZero(session, Duration.ofMinutes(3));
+        String hostedRoles = session.execute("SELECT hosted_roles FROM lockstep.nodes WHERE node_id = " + slowNodeId);
+
+        knownBug.expectFailure("shard");
+        assertThat(hostedRoles).isEmpty();
+    }
+
+    @Test
+    void replacedNodeCatchesUpOverASlowLink() {
+        startCluster(3, new ClusterSettings(8, 3, 1, 0, 1, 2, 300), _ -> List.of(Role.values()));
+        insertRowsAndTruncateLogs(openSession(0));
+        simulation.node(2).kill();
+        simulation.node(2).restoreStorage(SimulatedNode.StorageImage.EMPTY);
+        // The 40 MB need 16 s.
+        limitBandwidthTo(2, 20);
+        cluster.startNode(2);
+        boolean isCaughtUp = simulation.tryRunUntil(() -> cluster.isCaughtUp(2), Duration.ofSeconds(90));
+
+        knownBug.expectFailure("but was false");
+        assertThat(isCaughtUp).isTrue();
+    }
+
+    @Test
+    void laggingViewAdvancesWithoutADeadShard() {
+        startCluster(5, new ClusterSettings(2, 1, 1, 0, 1, 2, 300),
+                id -> id < 3 ? List.of(Role.CONTROLLER, Role.PROJECTOR, Role.VIEW, Role.GATEWAY) : List.of(Role.SHARD));
+        ScriptedSession session = openSession(0);
+        session.execute(CREATE_TABLE, "CREATE MATERIALIZED VIEW copies AS SELECT k, i FROM items");
+        int deadNodeId = session.queryInt(SELECT_LEADER);
+        int liveKey = session.findKeyOfShard(1);
+        // A cut covers a write of shard 0 that the projectors have not received.
+        simulation.network().setInterceptor((sender, _, message) ->
+                sender.nodeId() == deadNodeId && message instanceof ShardMessage.StreamRanges ? null : message);
+        session.execute("INSERT INTO items VALUES (" + session.findKeyOfShard(0) + ", 1)");
+        runForSeconds(2);
+        simulation.node(deadNodeId).kill();
+        runForSeconds(60);
+        ScriptedSession unrelated = openSession(0);
+        unrelated.execute("INSERT INTO items VALUES (" + liveKey + ", 1)");
+        String result = unrelated.query("SELECT i FROM copies WHERE k = " + liveKey);
+
+        knownBug.expectFailure("ERROR 55P03");
+        assertThat(result).isEqualTo("1");
+    }
+
+    /** Inserts 40 MB, and waits until a new replica needs a snapshot. */
+    private void insertRowsAndTruncateLogs(ScriptedSession session) {
+        session.execute(CREATE_TABLE);
+        byte[] body = new byte[75_000];
+        for (int key = 0; key < 400; key++) {
+            simulation.random().nextBytes(body);
+            session.execute("INSERT INTO items VALUES (" + key + ", -1, '" + Base64.getEncoder().encodeToString(body) + "')");
+        }
+        runForSeconds(130);
+    }
+
+    private void writeToShardZero(ScriptedSession session, Duration duration) {
+        int key = session.findKeyOfShard(0);
+        long endNanos = simulation.nowNanos() + duration.toNanos();
+        for (int i = 0; simulation.nowNanos() < endNanos; i++) {
+            session.query("INSERT INTO items VALUES (" + key + ", " + i + ")");
+            simulation.runFor(Duration.ofMillis(300));
+        }
+    }
+
+    private void delayFirstSnapshotChunks(int senderId, Duration delay) {
+        SimulatedNetwork network = simulation.network();
+        network.setInterceptor((sender, destination, message) -> {
+            if (sender.nodeId() == senderId && message instanceof RaftBatch batch
+                    && batch.messages().stream().anyMatch(part -> part instanceof RaftMessage.SnapshotChunk chunk && chunk.chunkIndex() == 0)) {
+                simulation.schedule(delay.toNanos(), () -> network.deliver(sender, destination, message));
+                return null;
+            }
+            return message;
+        });
+    }
+
+    private void limitBandwidthTo(int nodeId, int megabitsPerSecond) {
+        SimulatedNetwork network = simulation.network();
+        network.setInterceptor((sender, destination, message) -> {
+            if (destination.nodeId() != nodeId || !(message instanceof BulkMessage)) {
+                return message;
+            }
+            long nowNanos = simulation.nowNanos();
+            // Like a peer link, this one drops messages once its queue is full.
+            if (linkBusyUntilNanos - nowNanos < Duration.ofSeconds(20).toNanos()) {
+                byte[] bytes = Codec.of(Message.class).encode(message);
+                linkBusyUntilNanos = Math.max(nowNanos, linkBusyUntilNanos) + bytes.length * 8000L / megabitsPerSecond;
+                simulation.schedule(linkBusyUntilNanos - nowNanos,
+                        () -> network.deliver(sender, destination, Codec.of(Message.class).decode(bytes)));
+            }
+            return null;
+        });
+    }
+}
