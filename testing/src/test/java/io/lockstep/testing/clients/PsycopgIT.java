@@ -1,17 +1,26 @@
 package io.lockstep.testing.clients;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Lists;
+import com.zaxxer.hikari.HikariDataSource;
+import io.lockstep.testing.KnownBug;
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.PortRange;
+import io.lockstep.testing.session.SqlSession;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** psycopg 3, directly and through PgBouncer. The assertions are in the Python scripts. */
+/** psycopg 3, directly and through PgBouncer. Most assertions are in the Python scripts. */
 final class PsycopgIT extends ClientTestBase {
+    @RegisterExtension
+    final KnownBug knownBug = new KnownBug();
+
     @Test
     void runsDriverFeatures() {
         runPython("psycopg_features.py", cluster.getUrl(0));
@@ -31,6 +40,36 @@ final class PsycopgIT extends ClientTestBase {
                 String url =
                         "postgresql://lockstep:%s@127.0.0.1:%d/".formatted(cluster.getPassword(), ports.firstPort());
                 runPython("psycopg_read_your_writes.py", url + "writer", url + "reader");
+            } finally {
+                bouncer.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    @Test
+    void idempotentRetryThroughPgBouncerGetsACurrentToken(@TempDir Path directory) throws Exception {
+        cluster.execute("CREATE TABLE retried (id int PRIMARY KEY)");
+        try (PortRange ports = PortRange.reserve()) {
+            Process bouncer = startPgBouncer(directory, ports.firstPort());
+            try (HikariDataSource pool = new HikariDataSource()) {
+                pool.setJdbcUrl("jdbc:postgresql://127.0.0.1:" + ports.firstPort()
+                        + "/writer?preferQueryMode=simple&user=lockstep&password=" + cluster.getPassword());
+                // The pool retries until PgBouncer listens.
+                pool.setInitializationFailTimeout(60_000);
+                pool.setMaximumPoolSize(2);
+                SqlSession first = new SqlSession(pool.getConnection());
+                SqlSession retry = new SqlSession(pool.getConnection());
+                int staleTokenCount = 0;
+                for (int id = 0; id < 20; id++) {
+                    String tokenBeforeWrite = retry.getToken();
+                    String insert = "INSERT INTO retried VALUES (" + id + ") ON CONFLICT DO NOTHING";
+                    first.execute(insert);
+                    retry.execute(insert);
+                    staleTokenCount += retry.getToken().equals(tokenBeforeWrite) ? 1 : 0;
+                }
+
+                knownBug.expectIntermittentFailure("stale tokens");
+                assertThat(staleTokenCount).as("stale tokens").isZero();
             } finally {
                 bouncer.destroyForcibly().waitFor();
             }

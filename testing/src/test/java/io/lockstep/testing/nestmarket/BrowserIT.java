@@ -6,65 +6,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
 import io.lockstep.testing.process.Commands;
-import io.lockstep.testing.process.TestCluster;
-import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
-import org.openqa.selenium.support.ui.ExpectedConditions;
-import org.openqa.selenium.support.ui.WebDriverWait;
 
 /** Drives the console and the example shop in Chromium, and checks the monitoring files against real metrics. */
-class BrowserIT {
-    @AutoClose
-    private static TestCluster cluster;
-
-    @AutoClose("quit")
-    private static ChromeDriver browser;
-
-    private static String httpUrl;
-
-    @BeforeAll
-    static void startClusterAndBrowser() throws IOException {
-        cluster = TestCluster.start();
-        Commands.runLockstep("bench", "load", "--url", cluster.getUrl(0), "--customers=40", "--best-seller-orders=0")
-                .requireSuccess();
-        Commands.runLockstep("verify", "--url", cluster.getUrl(0)).requireSuccess();
-        httpUrl = "http://127.0.0.1:" + cluster.getStatus().get(0).get("http_port");
-        ChromeOptions options = new ChromeOptions()
-                .addArguments(
-                        "--headless",
-                        "--window-size=1300,1000",
-                        "--disable-gpu",
-                        "--disable-background-networking",
-                        "--disable-component-update",
-                        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
-        if (System.getProperty("user.name").equals("root")) {
-            options.addArguments("--no-sandbox");
-        }
-        File driver = new File(Commands.run("sh", "-c", "command -v chromedriver")
-                .requireSuccess()
-                .strip());
-        browser = new ChromeDriver(
-                new ChromeDriverService.Builder().usingDriverExecutable(driver).build(), options);
+class BrowserIT extends BrowserTestBase {
+    BrowserIT() {
+        super(/* nodeCount= */ 3);
     }
 
     @Test
@@ -89,15 +49,7 @@ class BrowserIT {
 
     @Test
     void shopShowsEachPurchaseOnTheNextPage(@TempDir Path directory) throws IOException {
-        for (String name : List.of("package.json", "package-lock.json", "shop.mjs")) {
-            Files.copy(Commands.PROJECT_ROOT.resolve("examples/web-shop").resolve(name), directory.resolve(name));
-        }
-        Commands.run("npm", "ci", "--ignore-scripts", "--no-audit", "--prefix", directory.toString())
-                .requireSuccess();
-        ProcessBuilder builder =
-                new ProcessBuilder("node", directory.resolve("shop.mjs").toString()).redirectErrorStream(true);
-        builder.environment().putAll(Map.of("DATABASE_URL", cluster.getUrl(0), "PORT", "0"));
-        Process shop = builder.start();
+        Process shop = startShop(directory);
         try {
             browser.get(shop.inputReader().readLine());
             int orderCount = Integer.parseInt(
@@ -125,15 +77,5 @@ class BrowserIT {
                 .map(MatchResult::group)
                 .toList();
         assertThat(served).contains(names);
-    }
-
-    private static void signIn(String password) {
-        browser.findElement(By.name("password")).clear();
-        browser.findElement(By.name("password")).sendKeys(password + "\n");
-    }
-
-    private static void waitForText(By locator, String text) {
-        new WebDriverWait(browser, Duration.ofMinutes(2))
-                .until(ExpectedConditions.textToBePresentInElementLocated(locator, text));
     }
 }

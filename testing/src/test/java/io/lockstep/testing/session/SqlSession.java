@@ -15,8 +15,8 @@ import org.assertj.core.api.Assertions;
 import org.postgresql.PGConnection;
 
 /** A pgjdbc connection with short forms for assertions. */
-record SqlSession(Connection connection) implements AutoCloseable {
-    void execute(String... statements) throws SQLException {
+public record SqlSession(Connection connection) implements AutoCloseable {
+    public void execute(String... statements) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             for (String sql : statements) {
                 statement.execute(sql);
@@ -25,7 +25,7 @@ record SqlSession(Connection connection) implements AutoCloseable {
     }
 
     /** Returns the result as {@code a,b;c,d}. */
-    String query(String sql) throws SQLException {
+    public String query(String sql) throws SQLException {
         try (Statement statement = connection.createStatement();
                 ResultSet result = statement.executeQuery(sql)) {
             return format(result);
@@ -52,11 +52,11 @@ record SqlSession(Connection connection) implements AutoCloseable {
                 .forEach(part -> assertThat(failure.getMessage()).contains(part));
     }
 
-    String getToken() throws SQLException {
+    public String getToken() throws SQLException {
         return connection.unwrap(PGConnection.class).getParameterStatus("lockstep.token");
     }
 
-    void mergeToken(SqlSession other) throws SQLException {
+    public void mergeToken(SqlSession other) throws SQLException {
         execute("SET lockstep.token = '" + other.getToken() + "'");
     }
 

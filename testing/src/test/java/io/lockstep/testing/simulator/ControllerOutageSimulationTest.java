@@ -1,16 +1,17 @@
 package io.lockstep.testing.simulator;
 
-import com.google.common.collect.HashMultiset;
-import io.lockstep.simulation.SimulatedNetwork;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.lockstep.protocol.cluster.Role;
+
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
 import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.simulation.SimulatedNetwork;
+import io.lockstep.sql.SqlState;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import io.lockstep.sql.SqlState;
+import org.junit.jupiter.api.Test;
 
 /** Writes continue while the controller, on three nodes of its own, has no majority. */
 class ControllerOutageSimulationTest extends ScriptedSimulationBase {
@@ -20,7 +21,9 @@ class ControllerOutageSimulationTest extends ScriptedSimulationBase {
 
     @BeforeEach
     void createTable() {
-        startCluster(6, new ClusterSettings(2, 3, 1, 3, 1, 1, 300),
+        startCluster(
+                6,
+                new ClusterSettings(2, 3, 1, 3, 1, 1, 300),
                 id -> id < 3 ? List.of(Role.CONTROLLER) : List.of(Role.SHARD, Role.PROJECTOR, Role.VIEW, Role.GATEWAY));
         session = openSession(3);
         session.execute("CREATE TABLE products (id int PRIMARY KEY)");
@@ -37,7 +40,8 @@ class ControllerOutageSimulationTest extends ScriptedSimulationBase {
         killControllerMajority();
         session.execute("INSERT INTO orders VALUES (" + productId + ", NULL)");
         runForSeconds(130);
-        String result = openSession(3).query("INSERT INTO orders VALUES (" + orderId + ", " + productId + ") RETURNING 1");
+        String result =
+                openSession(3).query("INSERT INTO orders VALUES (" + orderId + ", " + productId + ") RETURNING 1");
 
         knownBug.expectFailure("ERROR 55P03");
         assertThat(result).isEqualTo("1");
@@ -78,15 +82,22 @@ class ControllerOutageSimulationTest extends ScriptedSimulationBase {
     void pacingEndsWhenTheViewHasCaughtUp() {
         session.execute("CREATE MATERIALIZED VIEW copies AS SELECT id FROM products");
         // The view applies 200 of the 600 rows that the clients offer per second.
-        simulation.network().setInterceptor(new FrameThrottle(simulation, Duration.ofMillis(5).toNanos()));
+        simulation
+                .network()
+                .setInterceptor(
+                        new FrameThrottle(simulation, Duration.ofMillis(5).toNanos()));
         startWriters(10);
-        cluster.waitUntil(Duration.ofSeconds(10), () -> session.queryInt("SELECT count(*) FROM lockstep.view_positions WHERE lag_ms > 1200") > 0 ? "" : "no lag");
+        cluster.waitUntil(
+                Duration.ofSeconds(10),
+                () -> session.queryInt("SELECT count(*) FROM lockstep.view_positions WHERE lag_ms > 1200") > 0
+                        ? ""
+                        : "no lag");
         killControllerMajority();
         runForSeconds(25);
         simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
         writeOutcomes.clear();
         startWriters(5);
- runForSeconds(10);
+        runForSeconds(10);
 
         knownBug.expectFailure(SqlState.INSUFFICIENT_RESOURCES);
         assertThat(writeOutcomes.elementSet()).containsOnly("committed");

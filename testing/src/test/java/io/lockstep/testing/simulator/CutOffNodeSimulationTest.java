@@ -1,10 +1,11 @@
 package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
+
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node answers after it has had no contact with the other nodes for a minute. */
 class CutOffNodeSimulationTest extends ScriptedSimulationBase {
@@ -26,8 +27,11 @@ class CutOffNodeSimulationTest extends ScriptedSimulationBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"UPDATE prices SET cents = 200 WHERE id = 1",
-        "CREATE OR REPLACE MATERIALIZED VIEW price_list AS SELECT id, cents * 2 AS cents FROM prices"})
+    @ValueSource(
+            strings = {
+                "UPDATE prices SET cents = 200 WHERE id = 1",
+                "CREATE OR REPLACE MATERIALIZED VIEW price_list AS SELECT id, cents * 2 AS cents FROM prices"
+            })
     void viewReadIsCurrentOrRefused(String change) {
         connected.execute(change);
         runForSeconds(60);

@@ -1,11 +1,12 @@
 package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.lockstep.protocol.cluster.Role;
-import org.junit.jupiter.api.Test;
+
 import io.lockstep.protocol.cluster.ClusterSettings;
-import java.util.List;
+import io.lockstep.protocol.cluster.Role;
 import io.lockstep.simulation.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** The state of a cluster after most of its disks were lost. */
 class DataLossRecoverySimulationTest extends ScriptedSimulationBase {
@@ -33,7 +34,9 @@ class DataLossRecoverySimulationTest extends ScriptedSimulationBase {
 
     @Test
     void newColumnDoesNotShowTheValuesOfALostColumn() {
-        startCluster(4, new ClusterSettings(2, 1, 1, 0, 1, 1, 300),
+        startCluster(
+                4,
+                new ClusterSettings(2, 1, 1, 0, 1, 1, 300),
                 id -> id < 3 ? List.of(Role.CONTROLLER) : List.of(Role.SHARD, Role.PROJECTOR, Role.VIEW, Role.GATEWAY));
         ScriptedSession session = openSession(3);
         session.execute(CREATE_TABLE, INSERT_ROW);
@@ -42,7 +45,8 @@ class DataLossRecoverySimulationTest extends ScriptedSimulationBase {
         runForSeconds(5);
         session.execute("ALTER TABLE orders ADD COLUMN weight int", "UPDATE orders SET weight = 75 WHERE id = 1");
         forceRecoveryWithout(0, 1);
-        String discount = openSession(3).execute("ALTER TABLE orders ADD COLUMN discount int", "SELECT discount FROM orders WHERE id = 1");
+        String discount = openSession(3)
+                .execute("ALTER TABLE orders ADD COLUMN discount int", "SELECT discount FROM orders WHERE id = 1");
 
         knownBug.expectFailure("but was: \"75\"");
         assertThat(discount).isEqualTo("null");

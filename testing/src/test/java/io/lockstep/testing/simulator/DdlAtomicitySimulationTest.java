@@ -2,10 +2,7 @@ package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lockstep.protocol.cluster.Role;
-import io.lockstep.simulation.SimulatedNetwork;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,20 +1,21 @@
 package io.lockstep.testing.simulator;
 
-import io.lockstep.replication.raft.RaftMessage;
-import io.lockstep.replication.host.RaftBatch;
-import io.lockstep.simulation.SimulatedNetwork;
-import io.lockstep.runtime.codec.Codec;
-import io.lockstep.simulation.SimulatedNode;
-import io.lockstep.protocol.cluster.Role;
-import org.junit.jupiter.api.Test;
-import io.lockstep.runtime.BulkMessage;
-import java.util.Base64;
-import io.lockstep.runtime.Message;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Duration;
+
 import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.shard.ShardMessage;
+import io.lockstep.replication.host.RaftBatch;
+import io.lockstep.replication.raft.RaftMessage;
+import io.lockstep.runtime.BulkMessage;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.codec.Codec;
+import io.lockstep.simulation.SimulatedNetwork;
+import io.lockstep.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** A cluster in which one node has a full disk, a slow disk or a slow link, or one shard has no replica left. */
 class DegradedNodeSimulationTest extends ScriptedSimulationBase {
@@ -95,15 +96,19 @@ class DegradedNodeSimulationTest extends ScriptedSimulationBase {
 
     @Test
     void laggingViewAdvancesWithoutADeadShard() {
-        startCluster(5, new ClusterSettings(2, 1, 1, 0, 1, 2, 300),
+        startCluster(
+                5,
+                new ClusterSettings(2, 1, 1, 0, 1, 2, 300),
                 id -> id < 3 ? List.of(Role.CONTROLLER, Role.PROJECTOR, Role.VIEW, Role.GATEWAY) : List.of(Role.SHARD));
         ScriptedSession session = openSession(0);
         session.execute(CREATE_TABLE, "CREATE MATERIALIZED VIEW copies AS SELECT k, i FROM items");
         int deadNodeId = session.queryInt(SELECT_LEADER);
         int liveKey = session.findKeyOfShard(1);
         // A cut covers a write of shard 0 that the projectors have not received.
-        simulation.network().setInterceptor((sender, _, message) ->
-                sender.nodeId() == deadNodeId && message instanceof ShardMessage.StreamRanges ? null : message);
+        simulation
+                .network()
+                .setInterceptor((sender, _, message) ->
+                        sender.nodeId() == deadNodeId && message instanceof ShardMessage.StreamRanges ? null : message);
         session.execute("INSERT INTO items VALUES (" + session.findKeyOfShard(0) + ", 1)");
         runForSeconds(2);
         simulation.node(deadNodeId).kill();
@@ -122,7 +127,8 @@ class DegradedNodeSimulationTest extends ScriptedSimulationBase {
         byte[] body = new byte[75_000];
         for (int key = 0; key < 400; key++) {
             simulation.random().nextBytes(body);
-            session.execute("INSERT INTO items VALUES (" + key + ", -1, '" + Base64.getEncoder().encodeToString(body) + "')");
+            session.execute("INSERT INTO items VALUES (" + key + ", -1, '"
+                    + Base64.getEncoder().encodeToString(body) + "')");
         }
         runForSeconds(130);
     }
@@ -139,8 +145,11 @@ class DegradedNodeSimulationTest extends ScriptedSimulationBase {
     private void delayFirstSnapshotChunks(int senderId, Duration delay) {
         SimulatedNetwork network = simulation.network();
         network.setInterceptor((sender, destination, message) -> {
-            if (sender.nodeId() == senderId && message instanceof RaftBatch batch
-                    && batch.messages().stream().anyMatch(part -> part instanceof RaftMessage.SnapshotChunk chunk && chunk.chunkIndex() == 0)) {
+            if (sender.nodeId() == senderId
+                    && message instanceof RaftBatch batch
+                    && batch.messages().stream()
+                            .anyMatch(part ->
+                                    part instanceof RaftMessage.SnapshotChunk chunk && chunk.chunkIndex() == 0)) {
                 simulation.schedule(delay.toNanos(), () -> network.deliver(sender, destination, message));
                 return null;
             }
@@ -159,8 +168,10 @@ class DegradedNodeSimulationTest extends ScriptedSimulationBase {
             if (linkBusyUntilNanos - nowNanos < Duration.ofSeconds(20).toNanos()) {
                 byte[] bytes = Codec.of(Message.class).encode(message);
                 linkBusyUntilNanos = Math.max(nowNanos, linkBusyUntilNanos) + bytes.length * 8000L / megabitsPerSecond;
-                simulation.schedule(linkBusyUntilNanos - nowNanos,
-                        () -> network.deliver(sender, destination, Codec.of(Message.class).decode(bytes)));
+                simulation.schedule(
+                        linkBusyUntilNanos - nowNanos,
+                        () -> network.deliver(
+                                sender, destination, Codec.of(Message.class).decode(bytes)));
             }
             return null;
         });

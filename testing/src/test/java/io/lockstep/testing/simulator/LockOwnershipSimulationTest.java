@@ -1,12 +1,14 @@
 package io.lockstep.testing.simulator;
 
-import io.lockstep.simulation.SimulatedNetwork;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.controller.feed.FeedMessage;
+import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.stream.StreamMessage;
-import org.junit.jupiter.api.Test;
+import io.lockstep.simulation.SimulatedNetwork;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import io.lockstep.controller.feed.FeedMessage;
+import org.junit.jupiter.api.Test;
 
 /** Advisory, table and row locks have one holder, and end when it releases them. */
 class LockOwnershipSimulationTest extends ScriptedSimulationBase {
@@ -31,8 +33,10 @@ class LockOwnershipSimulationTest extends ScriptedSimulationBase {
         isolateNode(GATEWAY_ID);
         runForSeconds(42);
         // The request must reach the controller before the node's first heartbeat.
-        simulation.network().setInterceptor((sender, _, message) ->
-                sender.nodeId() == GATEWAY_ID && message instanceof FeedMessage ? null : message);
+        simulation
+                .network()
+                .setInterceptor((sender, _, message) ->
+                        sender.nodeId() == GATEWAY_ID && message instanceof FeedMessage ? null : message);
         simulation.network().heal();
         owner.sendQuery("SELECT pg_try_advisory_lock(1)");
         runForSeconds(5);
@@ -62,7 +66,10 @@ class LockOwnershipSimulationTest extends ScriptedSimulationBase {
 
     @Test
     void tableLockEndsWithATransactionThatAPartitionInterrupts() {
-        owner.execute("BEGIN", "ALTER TABLE lines ADD COLUMN note text", "CREATE MATERIALIZED VIEW copies AS SELECT k, i FROM lines");
+        owner.execute(
+                "BEGIN",
+                "ALTER TABLE lines ADD COLUMN note text",
+                "CREATE MATERIALIZED VIEW copies AS SELECT k, i FROM lines");
         // The write publishes the DDL with a table lock. Its build stalls until after the rollback.
         simulation.network().setInterceptor((_, _, message) -> message instanceof StreamMessage ? null : message);
         owner.sendQuery("INSERT INTO lines VALUES (8, 1)");

@@ -1,9 +1,10 @@
 package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** What stays atomic under {@code lockstep.atomicity = 'per_key'}. */
 class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
@@ -45,7 +46,8 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
 
     @Test
     void failedBulkWriteKeepsNoPartOfOneValue() {
-        assertThat(owner.query("INSERT INTO events SELECT 1, g FROM generate_series(1, 20000) g")).isEqualTo("ERROR 23514");
+        assertThat(owner.query("INSERT INTO events SELECT 1, g FROM generate_series(1, 20000) g"))
+                .isEqualTo("ERROR 23514");
         String hasRows = other.execute("SELECT count(*) > 0 FROM events WHERE k = 1");
 
         knownBug.expectFailure("but was: \"t\"");

@@ -1,6 +1,7 @@
 package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 
 /** Replicas leave a drained node, and return to a zone that is up again. */
@@ -8,8 +9,11 @@ class ReplicaPlacementSimulationTest extends ScriptedSimulationBase {
     @Test
     void changeFeedDoesNotBlockADrain() {
         ScriptedSession session = startCluster(4);
-        session.execute("CREATE TABLE orders (id int PRIMARY KEY)", "CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM orders");
-        int drainedId = session.queryInt("SELECT max(node_id) FROM lockstep.nodes WHERE hosted_roles LIKE '%projector%'");
+        session.execute(
+                "CREATE TABLE orders (id int PRIMARY KEY)",
+                "CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM orders");
+        int drainedId =
+                session.queryInt("SELECT max(node_id) FROM lockstep.nodes WHERE hosted_roles LIKE '%projector%'");
         ScriptedSession subscriber = openSession(0);
         subscriber.sendQuery("COPY (SUBSCRIBE totals) TO STDOUT");
         runForSeconds(2);

@@ -74,7 +74,11 @@ abstract class ScriptedSimulationBase {
             if (sender.nodeId() != nodeId) {
                 return message;
             }
-            simulation.schedule(delay.toNanos(), () -> { if (simulation.node(nodeId).isRunning()) { network.deliver(sender, destination, message); } });
+            simulation.schedule(delay.toNanos(), () -> {
+                if (simulation.node(nodeId).isRunning()) {
+                    network.deliver(sender, destination, message);
+                }
+            });
             return null;
         });
     }

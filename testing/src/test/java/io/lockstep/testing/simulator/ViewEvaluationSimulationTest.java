@@ -1,11 +1,11 @@
 package io.lockstep.testing.simulator;
 
-import io.lockstep.simulation.SimulatedNetwork;
-import io.lockstep.protocol.stream.StreamMessage;
-import java.nio.charset.StandardCharsets;
-import io.lockstep.protocol.stream.Frame;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.stream.StreamMessage;
+import io.lockstep.simulation.SimulatedNetwork;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -67,11 +67,18 @@ class ViewEvaluationSimulationTest extends ScriptedSimulationBase {
 
     @Test
     void verifyReportsAWrongIndexKey() {
-        session.execute("CREATE TABLE accounts (name text PRIMARY KEY)", "CREATE MATERIALIZED VIEW names AS TABLE accounts");
-        simulation.network().setInterceptor((_, _, message) -> message instanceof StreamMessage.Frames batch
-                ? new StreamMessage.Frames(batch.subscriptionIds(),
-                        batch.frames().stream().map(ViewEvaluationSimulationTest::corruptIndexKey).toList(), batch.progress())
-                : message);
+        session.execute(
+                "CREATE TABLE accounts (name text PRIMARY KEY)", "CREATE MATERIALIZED VIEW names AS TABLE accounts");
+        simulation
+                .network()
+                .setInterceptor((_, _, message) -> message instanceof StreamMessage.Frames batch
+                        ? new StreamMessage.Frames(
+                                batch.subscriptionIds(),
+                                batch.frames().stream()
+                                        .map(ViewEvaluationSimulationTest::corruptIndexKey)
+                                        .toList(),
+                                batch.progress())
+                        : message);
         session.execute("INSERT INTO accounts VALUES ('customer-2')");
         runForSeconds(1);
         simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
@@ -102,7 +109,8 @@ class ViewEvaluationSimulationTest extends ScriptedSimulationBase {
     /** A text in a key follows the tag 0x35, whereas the row's own copy follows its length. */
     private static Frame corruptIndexKey(Frame frame) {
         byte[] payload = new String(frame.payload(), StandardCharsets.ISO_8859_1)
-                .replace("5customer-2", "5customer-3").getBytes(StandardCharsets.ISO_8859_1);
+                .replace("5customer-2", "5customer-3")
+                .getBytes(StandardCharsets.ISO_8859_1);
         return new Frame(frame.firstCut(), frame.cut(), frame.part(), frame.isLast(), payload);
     }
 }
