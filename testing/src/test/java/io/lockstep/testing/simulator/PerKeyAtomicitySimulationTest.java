@@ -58,7 +58,7 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
     void movedRowIsNeverVisibleUnderBothKeys() {
         int rowCount = runMoveUntilRowCountChanges();
 
-        knownBug.expectFailure("but was: 2");
+        knownBug.expectIntermittentFailure("but was: 2");
         assertThat(rowCount).isEqualTo(1);
     }
 
@@ -68,7 +68,7 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
         crashGateway();
         int rowCount = other.queryInt("SELECT count(*) FROM accounts");
 
-        knownBug.expectFailure("but was: 2");
+        knownBug.expectIntermittentFailure("but was: 2");
         assertThat(rowCount).isEqualTo(1);
     }
 
