@@ -11,6 +11,9 @@ power after the leader's first entry. The term cannot tell the two apart either,
 when the previous pass found all logs empty, and each peer stores that an empty log is expected before it replies. A wiped disk lacks
 that mark, and it is cleared with the first durable entry. `--unsafe-accept-data-loss` sets it.
 
+A group whose logs are all empty was recreated silently too. It now waits if the latest cut shows that the shard had entries, or, for the
+controller, if the node has joined a cluster before.
+
 **Cost.** The group waits for the operator even if the survivor happens to hold every write.
 
-**Test.** `EmptyMajorityTest`.
+**Test.** `EmptyMajorityTest`, and `ForcedRecoverySimulationTest.shardWhoseReplicasAreAllEmptyWaitsForTheOperator`.

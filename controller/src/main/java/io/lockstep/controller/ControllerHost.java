@@ -23,6 +23,8 @@ import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The controller module's presence on every node: its membership in the cluster and, while the placement says so, a
@@ -62,19 +64,17 @@ public final class ControllerHost {
         this.runtime = runtime;
         this.rpc = RpcEndpoint.bind(runtime.network(), Service.CONTROLLER.addressOn(runtime.nodeId()), this::onRequest);
         this.discovery = new SurvivorDiscovery(runtime, rpc, replicationHosts, bootstrap, descriptor, identity);
-        this.replica = new ControllerReplica(runtime, replication, rpc, bootstrap, discovery);
+        this.replica = new ControllerReplica(
+                runtime, replication, rpc, bootstrap, discovery, mayCreateCluster(runtime, bootstrap, identity));
         this.member = new ClusterMember(runtime, replicationHosts, descriptor, bootstrap.seedIds(), identity, () -> {
             replica.onNodeJoined();
 
             followPlacement();
             clusterView().addMetadataListener(rpc.endpoint().loop(), this::followPlacement);
             ClusterMetrics.register(runtime.metrics(), clusterView());
-            // A forced recovery accepts lost entries until the node has caught up, so it must not wait for views.
-            if (!bootstrap.acceptDataLoss()) {
-                statusReporter()
-                        .addCaughtUpCondition(
-                                new UpgradeReadiness(rpc.endpoint().loop(), clusterView())::isReady);
-            }
+
+            statusReporter()
+                    .addCaughtUpCondition(new UpgradeReadiness(rpc.endpoint().loop(), clusterView())::isReady);
             onJoined.accept(this);
         });
         member.setIdentityListener(this::followPlacement);
@@ -126,6 +126,24 @@ public final class ControllerHost {
         return member.isCaughtUp();
     }
 
+    /** Several empty seeds confirm to each other that the cluster is new. A sole one may be cut off from its cluster. */
+    private static boolean mayCreateCluster(
+            NodeRuntime runtime, ClusterBootstrap bootstrap, @Nullable ClusterIdentity identity) throws IOException {
+        if (identity != null) {
+            return false;
+        }
+        if (bootstrap.seedIds().equals(List.of(runtime.nodeId()))
+                && !runtime.disk().list("").contains(ClusterBootstrap.CREATION_MARKER)) {
+            LoggerFactory.getLogger(ControllerHost.class)
+                    .warn(
+                            "Node {} is the only seed and has no data, so it waits for its cluster to contact it. To create a new cluster, put an empty file named {} in the data directory and start it again",
+                            runtime.nodeId(),
+                            ClusterBootstrap.CREATION_MARKER);
+            return false;
+        }
+        return true;
+    }
+
     /** With an old disk or stale metadata this node may be a member without knowing it, and peers wait for its reply. */
     private void scheduleMembershipCheck(List<Integer> storedVoters) {
         rpc.endpoint().loop().schedule(MEMBERSHIP_CHECK_INTERVAL_NANOS, () -> {
@@ -154,6 +172,10 @@ public final class ControllerHost {
         });
     }
 
+    private @Nullable ClusterMetadata findMetadata() {
+        return member.hasJoined() ? clusterView().metadata() : replica.findMetadata();
+    }
+
     private void followPlacement() {
         GroupPlacement placement = clusterView().metadata().controller();
         if (placement.hostNodeIds().contains(runtime.nodeId())) {
@@ -166,8 +188,8 @@ public final class ControllerHost {
 
     private void onRequest(Address sender, Message request, Consumer<Message> responder) {
         if (request instanceof SurvivorDiscovery.InventoryRequest inventoryRequest) {
-            ClusterMetadata metadata = member.hasJoined() ? clusterView().metadata() : replica.findMetadata();
-            discovery.answerRequest(sender.nodeId(), inventoryRequest, metadata, member.hasJoined(), responder);
+
+            discovery.answerRequest(sender.nodeId(), inventoryRequest, findMetadata(), member.hasJoined(), responder);
             return;
         }
         if (request instanceof FeedMessage.Join join && join.clusterId() != 0) {
@@ -177,8 +199,8 @@ public final class ControllerHost {
             return;
         }
         responder.accept(ControllerMessage.NOT_LEADER);
-        if (request instanceof FeedMessage.Join && member.hasJoined()) {
-            ClusterMetadata metadata = clusterView().metadata();
+        ClusterMetadata metadata = findMetadata();
+        if (request instanceof FeedMessage.Join && metadata != null) {
             ClusterNode leader = metadata.nodes().get(metadata.controller().leaderId());
             if (leader != null) {
                 rpc.endpoint().send(sender, new FeedMessage.Redirect(leader.descriptor()));

@@ -44,6 +44,7 @@ final class ControllerReplica implements StateMachine {
     private final CheckpointStore checkpoints;
 
     private final SurvivorDiscovery discovery;
+    private final boolean mayCreateCluster;
     private LogPosition appliedPosition = LogPosition.ZERO;
     private long lostLeadershipCount;
     private boolean checkpointScheduled;
@@ -59,8 +60,10 @@ final class ControllerReplica implements StateMachine {
             ReplicationHost replication,
             RpcEndpoint rpc,
             ClusterBootstrap bootstrap,
-            SurvivorDiscovery discovery)
+            SurvivorDiscovery discovery,
+            boolean mayCreateCluster)
             throws IOException {
+        this.mayCreateCluster = mayCreateCluster;
         this.discovery = discovery;
 
         this.replication = replication;
@@ -124,6 +127,11 @@ final class ControllerReplica implements StateMachine {
             return true;
         }
         return false;
+    }
+
+    @Override
+    public boolean mayCreateGroup() {
+        return mayCreateCluster;
     }
 
     @Override

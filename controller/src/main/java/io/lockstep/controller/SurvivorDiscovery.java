@@ -20,6 +20,7 @@ import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -49,6 +50,7 @@ final class SurvivorDiscovery {
     record Inventory(
             NodeDescriptor node,
             List<StoredLog> logs,
+            Map<Integer, Integer> columnCountsByTableId,
             long metadataVersion,
             long historyNumber,
             List<NodeDescriptor> knownNodes,
@@ -88,11 +90,11 @@ final class SurvivorDiscovery {
     }
 
     /**
-     * Runs {@code callback} once all survivors have answered, {@code extraNodes} included, or at once if no node is
-     * lost. A later call replaces a callback that has not run.
+     * Runs {@code callback} once all survivors have answered, {@code extraNodes} included, or at once in a
+     * normal start. A later call replaces a callback that has not run.
      */
     void discoverSurvivors(Collection<ClusterNode> extraNodes, Consumer<Survivors> callback) {
-        if (bootstrap.lostNodeIds().isEmpty()) {
+        if (!bootstrap.acceptDataLoss()) {
             callback.accept(survivors);
             return;
         }
@@ -131,15 +133,17 @@ final class SurvivorDiscovery {
                                 .getBestPosition(GroupPlacement.CONTROLLER_GROUP_ID)
                                 .isAtLeast(request.controllerPosition()));
         boolean omitsRequester = isTooLate && !hasJoined && !survivors.contains(requesterId);
+        Map<Integer, Integer> columnCounts = identity == null ? Map.of() : identity.columnCountsByTableId();
         collectLogs(
                 0,
                 new ArrayList<>(),
                 logs -> responder.accept(
                         metadata == null
-                                ? new Inventory(descriptor, logs, 0, 0, List.of(), omitsRequester)
+                                ? new Inventory(descriptor, logs, columnCounts, 0, 0, List.of(), omitsRequester)
                                 : new Inventory(
                                         descriptor,
                                         logs,
+                                        columnCounts,
                                         metadata.version(),
                                         HistoryRestart.getHistoryNumber(metadata),
                                         metadata.nodes().values().stream()
@@ -199,7 +203,7 @@ final class SurvivorDiscovery {
             runtime.halt(new IllegalStateException(HistoryRestart.describeOmittedNode(runtime.nodeId())));
             return;
         }
-        survivors.add(inventory.node(), inventory.logs());
+        survivors.add(inventory.node(), inventory.logs(), inventory.columnCountsByTableId());
         if (newestInventory == null || inventory.metadataVersion() > newestInventory.metadataVersion()) {
             newestInventory = inventory;
             inventory.knownNodes().forEach(this::setPeerAddress);
@@ -227,7 +231,9 @@ final class SurvivorDiscovery {
     private Set<Integer> listMissingNodeIds() {
         Set<Integer> nodeIds = new TreeSet<>(requiredNodeIds);
         nodeIds.addAll(survivors.listMemberIds());
-        if (newestInventory != null) {
+        if (newestInventory == null || newestInventory.knownNodes().isEmpty()) {
+            nodeIds.addAll(bootstrap.seedIds());
+        } else {
             newestInventory.knownNodes().forEach(node -> nodeIds.add(node.nodeId()));
         }
         nodeIds.removeIf(

@@ -9,8 +9,8 @@ import io.lockstep.runtime.EventLoop;
 import java.util.Set;
 
 /**
- * Keeps a node that has just started recovering until the views that an upgrade dropped are readable again, so that it
- * receives no clients before. It stops waiting for views whose builds keep failing.
+ * Keeps a node that has just started recovering until the views that an upgrade or a forced recovery dropped are readable
+ * again, so that it receives no clients before. It stops waiting for views whose builds keep failing.
  */
 final class UpgradeReadiness {
     private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);

@@ -13,6 +13,11 @@ public interface StateMachine {
         return true;
     }
 
+    /** Returns false if the group is known to have had entries, so that empty logs on all replicas are a loss. */
+    default boolean mayCreateGroup() {
+        return true;
+    }
+
     /** Signals that this replica leads and has applied its whole log, so it may propose. A term may repeat. */
     void onLeadershipGained(long term);
 

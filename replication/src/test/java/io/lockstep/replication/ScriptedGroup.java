@@ -288,6 +288,11 @@ final class ScriptedGroup {
         }
 
         @Override
+        public boolean mayCreateGroup() {
+            return true;
+        }
+
+        @Override
         public boolean canApply() {
             return true;
         }

@@ -138,6 +138,11 @@ final class ShardReplica implements StateMachine {
     }
 
     @Override
+    public boolean mayCreateGroup() {
+        return context.cluster().latestCut().index(shardId) == 0;
+    }
+
+    @Override
     public boolean canApply() {
         return context.writer().hasCapacity();
     }

@@ -159,6 +159,9 @@ public final class LocalCluster {
         for (LocalNode node : stoppedNodes) {
             node.checkPortsAreFree();
         }
+        if (nodes.size() == 1) {
+            nodes.getFirst().allowClusterCreation();
+        }
         Map<LocalNode, Process> processes = new LinkedHashMap<>();
         try {
             for (LocalNode node : stoppedNodes) {

@@ -3,7 +3,9 @@ package io.lockstep.cli.cluster;
 import com.google.common.base.Stopwatch;
 import io.lockstep.cli.node.NodeDefaults;
 import io.lockstep.cli.node.PropertyFiles;
+import io.lockstep.controller.ClusterBootstrap;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.runtime.system.DurableFiles;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
@@ -81,6 +83,15 @@ public record LocalNode(Path clusterDirectory, int id, int sqlPort, int peerPort
 
     boolean hasDataDirectory() {
         return Files.exists(resolveFile(""));
+    }
+
+    /** Lets this node create a cluster as its sole seed, unless it has ever been started. */
+    void allowClusterCreation() throws IOException {
+        if (Files.notExists(resolveFile(".pid")) && Files.notExists(resolveFile(".log"))) {
+            Files.write(
+                    DurableFiles.createDirectories(resolveFile("")).resolve(ClusterBootstrap.CREATION_MARKER),
+                    new byte[0]);
+        }
     }
 
     void checkPortsAreFree() throws IOException, InterruptedException {

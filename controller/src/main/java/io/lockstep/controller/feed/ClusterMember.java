@@ -9,6 +9,7 @@ import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.MutableClusterView;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Address;
@@ -19,7 +20,9 @@ import io.lockstep.runtime.PeerAdmission;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,8 @@ public final class ClusterMember {
     private volatile @Nullable Session session;
     private @Nullable ClusterIdentity storedIdentity;
     private Runnable identityListener = () -> {};
+    private Map<Integer, Integer> columnCountsByTableId = Map.of();
+    private long countedCatalogVersion;
     private boolean savingIdentity;
     private int joinAttemptCount;
     private long predecessor;
@@ -87,7 +92,7 @@ public final class ClusterMember {
 
     /** Returns whether the identity file names the controller's current placement. */
     public boolean isIdentityStored() {
-        return ClusterIdentity.create(descriptor, clusterView().metadata()).matches(storedIdentity);
+        return createIdentity().matches(storedIdentity);
     }
 
     /** Runs {@code listener} on lane 0 after each write of the identity file. */
@@ -127,7 +132,7 @@ public final class ClusterMember {
                         runtime.nodeId(), registered.descriptor().peerAddress())));
                 return;
             }
-            saveIdentity(ClusterIdentity.create(descriptor, metadata));
+            saveIdentity();
         }
         if (isCaughtUp()) {
             replicationHosts.forEach(ReplicationHost::finishRecovery);
@@ -247,7 +252,8 @@ public final class ClusterMember {
                 buildingIds -> reporter.createBuildStatus(incarnation, loopDelay.getAverageNanos(), buildingIds));
         feed.onUpdate(sender, update);
         session = new Session(view, feed, reporter);
-        saveIdentity(ClusterIdentity.create(descriptor, metadata));
+        saveIdentity();
+        view.addMetadataListener(endpoint.loop(), this::saveIdentity);
         LOG.info(
                 "Joined cluster {} at cut {}",
                 Long.toHexString(metadata.clusterId()),
@@ -255,7 +261,21 @@ public final class ClusterMember {
         onJoined.run();
     }
 
-    private void saveIdentity(ClusterIdentity identity) {
+    private ClusterIdentity createIdentity() {
+        ClusterMetadata metadata = clusterView().metadata();
+        if (descriptor.roles().contains(Role.SHARD) && metadata.catalog().version() != countedCatalogVersion) {
+            countedCatalogVersion = metadata.catalog().version();
+            columnCountsByTableId = new TreeMap<>();
+            metadata.catalog()
+                    .tables()
+                    .forEach(table -> columnCountsByTableId.put(
+                            table.id(), table.columns().size()));
+        }
+        return ClusterIdentity.create(descriptor, metadata, columnCountsByTableId);
+    }
+
+    private void saveIdentity() {
+        ClusterIdentity identity = createIdentity();
         if (savingIdentity || identity.matches(storedIdentity)) {
             return;
         }
@@ -267,6 +287,7 @@ public final class ClusterMember {
                             storedIdentity = saved;
                             savingIdentity = false;
                             identityListener.run();
+                            saveIdentity();
                         },
                         failure -> {
                             LOG.warn("Cannot store the cluster identity; retrying: {}", failure.toString());

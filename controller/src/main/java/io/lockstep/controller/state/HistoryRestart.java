@@ -5,6 +5,8 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogObject;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -43,8 +45,12 @@ public final class HistoryRestart {
                         nodes.putIfAbsent(node.nodeId(), new ClusterNode(node, 0, ClusterNode.Liveness.DOWN, false)));
         lostNodeIds.forEach(
                 nodeId -> nodes.computeIfPresent(nodeId, (_, node) -> node.withLiveness(ClusterNode.Liveness.DEAD)));
-        Catalog catalog =
-                old.catalog().withVersion(old.catalog().version() + SKIPPED_IDS).reserveIds(SKIPPED_IDS);
+        Catalog catalog = old.catalog()
+                .withVersion(old.catalog().version() + SKIPPED_IDS)
+                .reserveIds(SKIPPED_IDS)
+                .withDefinitions(old.catalog().tables().stream()
+                        .<CatalogObject>map(table -> table.padWithDroppedColumns(survivors.getColumnCount(table.id())))
+                        .toList());
         long cutNumber = (state.cuts().latestCut().number() / SKIPPED_CUTS + 2) * SKIPPED_CUTS;
         ClusterMetadata metadata = new ClusterMetadata(
                 old.clusterId(),
@@ -59,10 +65,18 @@ public final class HistoryRestart {
                 Map.of(),
                 Cut.createEmpty(
                         cutNumber, catalog.version(), state.cuts().latestCut().timeMicros(), old.shardCount()));
-        List<LedgerRecord> counters = state.ledger().list(LedgerRecord.Counter.class).stream()
-                .<LedgerRecord>map(counter -> new LedgerRecord.Counter(
-                        counter.key(), LongMath.saturatedAdd(counter.nextValue(), SKIPPED_IDS)))
-                .toList();
+        List<LedgerRecord> counters = new ArrayList<>();
+        counters.add(advanceCounter(state, LedgerRecord.Counter.DATAFLOW_IDS, Long.MAX_VALUE));
+        catalog.listRetained(Catalog::sequences)
+                .forEach(sequence -> counters.add(advanceCounter(state, sequence.id(), sequence.countValues())));
         return new ControllerEntry.RestartHistory(metadata, counters);
+    }
+
+    /** Skips at most half of the values that are left below {@code limit}. Lost entries may have been the first use. */
+    private static LedgerRecord advanceCounter(ControllerState state, int counterId, long limit) {
+        LedgerRecord.Counter counter = state.ledger().find(LedgerRecord.Counter.class, counterId);
+        long nextValue = counter == null ? 0 : counter.nextValue();
+        return new LedgerRecord.Counter(
+                counterId, nextValue + Math.clamp(LongMath.saturatedSubtract(limit, nextValue) / 2, 0, SKIPPED_IDS));
     }
 }

@@ -10,6 +10,7 @@ import io.lockstep.replication.Membership;
 import io.lockstep.replication.StoredLog;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +24,10 @@ public final class Survivors {
     private final Map<Integer, StoredLog> bestLogsByGroupId = new TreeMap<>();
     private final SetMultimap<Integer, Integer> holderIdsByGroupId = LinkedHashMultimap.create();
 
-    public void add(NodeDescriptor node, List<StoredLog> logs) {
+    private final Map<Integer, Integer> columnCountsByTableId = new HashMap<>();
+
+    public void add(NodeDescriptor node, List<StoredLog> logs, Map<Integer, Integer> columnCounts) {
+        columnCounts.forEach((tableId, count) -> columnCountsByTableId.merge(tableId, count, Math::max));
         nodes.put(node.nodeId(), node);
         for (StoredLog log : logs) {
             bestLogsByGroupId.merge(
@@ -58,6 +62,11 @@ public final class Survivors {
                 .toList();
     }
 
+    /** Returns the most columns that a survivor has seen in {@code tableId}, or 0. */
+    int getColumnCount(int tableId) {
+        return columnCountsByTableId.getOrDefault(tableId, 0);
+    }
+
     Collection<NodeDescriptor> listNodes() {
         return nodes.values();
     }
@@ -67,9 +76,7 @@ public final class Survivors {
      * it keeps its replica until the group has a leader and a committed membership without it.
      */
     GroupPlacement reconcilePlacement(GroupPlacement stale, List<Integer> lostNodeIds) {
-        if (lostNodeIds.isEmpty()) {
-            return stale;
-        }
+
         StoredLog best = bestLogsByGroupId.get(stale.groupId());
         Membership membership = best != null ? best.membership() : Membership.ofVoters(stale.voters());
         List<Integer> survivingVoters = membership.voters().stream()

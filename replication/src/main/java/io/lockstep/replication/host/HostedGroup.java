@@ -378,6 +378,11 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     }
 
     @Override
+    public boolean mayCreateGroup() {
+        return stateMachine.mayCreateGroup();
+    }
+
+    @Override
     public boolean canApply() {
         return stateMachine.canApply();
     }

@@ -129,7 +129,7 @@ public final class RaftHost implements ReplicationHost {
         } else {
             caughtUp = false;
         }
-        group.start(getLostNodeIds().isEmpty() ? List.of() : requiredNodeIds);
+        group.start(options.acceptDataLoss() && !recoveryFinished ? requiredNodeIds : List.of());
         return group;
     }
 

@@ -22,6 +22,9 @@ public interface ReplicaListener {
     /** Returns whether the state machine is at a position in the log, so that it can apply the rest. */
     boolean isStateUsable();
 
+    /** Returns whether the group may start with empty logs on all replicas. */
+    boolean mayCreateGroup();
+
     /** Returns whether the state machine accepts entries at present. */
     boolean canApply();
 

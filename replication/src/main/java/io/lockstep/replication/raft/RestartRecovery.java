@@ -202,7 +202,7 @@ final class RestartRecovery {
                 || !replies.keySet().containsAll(requiredNodeIds)
                 || !haveKnownVotersReplied(state.nodeId)
                 || !memberIds.stream().allMatch(this::haveKnownVotersReplied)
-                || isMajorityDamaged(membership, isEmpty)) {
+                || isMajorityDamaged(membership, isEmpty && state.listener.mayCreateGroup())) {
             return;
         }
         if (memberIds.stream().allMatch(this::hasRepliedTwiceFromOneIncarnation)) {
@@ -233,9 +233,9 @@ final class RestartRecovery {
                 && earlier.incarnation() == requireNonNull(replies.get(nodeId)).incarnation();
     }
 
-    private boolean isMajorityDamaged(Membership membership, boolean areAllLogsEmpty) {
+    private boolean isMajorityDamaged(Membership membership, boolean isNewGroup) {
         Set<Integer> damagedIds = Maps.filterValues(
-                        replies, reply -> reply.logDamaged() || (reply.logMissing() && !areAllLogsEmpty))
+                        replies, reply -> reply.logDamaged() || (reply.logMissing() && !isNewGroup))
                 .keySet();
         boolean damaged = ReplicaState.isMajority(membership.voters(), damagedIds::contains);
         if (damaged && !damageReported) {

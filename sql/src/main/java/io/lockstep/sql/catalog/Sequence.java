@@ -36,6 +36,16 @@ public record Sequence(
         return value.longValue();
     }
 
+    /** Returns how many values the sequence generates from {@code start} on, or {@link Long#MAX_VALUE} if more. */
+    public long countValues() {
+        return BigInteger.valueOf(increment > 0 ? maxValue : minValue)
+                .subtract(BigInteger.valueOf(start))
+                .divide(BigInteger.valueOf(increment))
+                .add(BigInteger.ONE)
+                .min(BigInteger.valueOf(Long.MAX_VALUE))
+                .longValue();
+    }
+
     /** Rounds {@code value} toward {@code start}, to a value that the sequence can generate. */
     public long roundToGeneratedValue(long value) {
         BigInteger distance = BigInteger.valueOf(value).subtract(BigInteger.valueOf(start));

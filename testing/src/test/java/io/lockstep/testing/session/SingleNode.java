@@ -20,6 +20,7 @@ record SingleNode(Process process, PortRange ports, Path log) implements AutoClo
             throws IOException, InterruptedException {
         PortRange ports = PortRange.reserve();
         int port = ports.firstPort();
+        Files.write(Files.createDirectories(directory.resolve("data")).resolve("create-cluster"), new byte[0]);
         List<String> command = new ArrayList<>(wrapper);
         Collections.addAll(
                 command,

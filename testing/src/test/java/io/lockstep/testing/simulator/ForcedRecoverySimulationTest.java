@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Nodes 0 and 1 are lost. Node 2 was down while its replicas moved to node 3, so its controller log is stale. */
+/** Nodes 0 and 1 are lost. In most tests node 2 was down before, so its controller log is stale. */
 class ForcedRecoverySimulationTest {
     private static final ClusterSettings SETTINGS = new ClusterSettings(8, 3, 1, 0, 1, 2, 300);
     private static final List<Integer> LOST_NODE_IDS = List.of(0, 1);
@@ -90,6 +90,100 @@ class ForcedRecoverySimulationTest {
             cluster.simulation().runFor(SETTLING_TIME);
             assertThat(cluster.executeSql(0, "SELECT count(*) FROM orders")).containsExactly("40");
         });
+    }
+
+    @Test
+    void newColumnDoesNotShowTheValuesOfALostOne() {
+        runSeeds(seed -> {
+            SimulatedCluster cluster = startWithOneDataNode(seed);
+            cluster.executeSql(3, "CREATE INDEX ON orders (amount)");
+            cluster.simulation().runFor(SETTLING_TIME);
+            cluster.simulation().node(2).crash();
+            cluster.simulation().runFor(SETTLING_TIME);
+            cluster.executeSql(3, "ALTER TABLE orders ADD COLUMN weight int");
+            cluster.executeSql(3, "INSERT INTO orders (amount, weight) VALUES (10, 75)");
+            cluster.stopAndLoseNodes(LOST_NODE_IDS);
+            cluster.startNodesAndWait();
+
+            cluster.executeSql(3, "ALTER TABLE orders ADD COLUMN discount int");
+            cluster.executeSql(3, "UPDATE orders SET amount = 11 WHERE id = 1");
+            assertThat(cluster.executeWithRetries("SELECT count(*) - count(discount) FROM orders WHERE amount = 11"))
+                    .containsExactly("1");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void boundedSequenceContinuesWithUnusedValues(boolean isFirstUseLost) {
+        runSeeds(seed -> {
+            SimulatedCluster cluster = startWithOneDataNode(seed);
+            if (isFirstUseLost) {
+                cluster.simulation().node(2).crash();
+                cluster.simulation().runFor(SETTLING_TIME);
+            }
+            cluster.executeSql(3, "INSERT INTO orders (amount) VALUES (1)");
+            cluster.simulation().runFor(SETTLING_TIME);
+            cluster.stopAndLoseNodes(LOST_NODE_IDS);
+            cluster.startNodesAndWait();
+
+            cluster.executeSql(3, "INSERT INTO orders (amount) VALUES (2)");
+            assertThat(cluster.executeWithRetries("SELECT count(*) FROM orders"))
+                    .containsExactly("2");
+        });
+    }
+
+    @Test
+    void viewsAreReadableOnceTheSurvivorsAreReady() {
+        runSeeds(seed -> {
+            SimulatedCluster cluster = startCluster(seed, 3);
+            cluster.executeSql(0, "CREATE MATERIALIZED VIEW order_count AS SELECT count(*) FROM orders");
+            cluster.simulation().runFor(SETTLING_TIME);
+            cluster.stopAndLoseNodes(LOST_NODE_IDS);
+            cluster.simulation().node(2).setMaxBlockingTime(Duration.ofMillis(200));
+            cluster.startNodesAndWait();
+
+            assertThat(cluster.executeSql(2, "SELECT * FROM order_count")).containsExactly("20");
+        });
+    }
+
+    @Test
+    void shardWhoseReplicasAreAllEmptyWaitsForTheOperator() {
+        runSeeds(seed -> {
+            SimulatedCluster cluster = startWithOneDataNode(seed);
+            cluster.executeSql(3, "INSERT INTO orders (amount) VALUES (1)");
+            cluster.simulation().node(3).crash();
+            cluster.simulation().node(3).restoreStorage(SimulatedNode.StorageImage.EMPTY);
+            cluster.startNode(3);
+            cluster.simulation().runFor(SETTLING_TIME);
+            assertThat(cluster.executeAndWait(0, "SELECT * FROM orders WHERE id = 1")
+                            .isSuccess())
+                    .isFalse();
+
+            cluster.stopAndAcceptDataLoss();
+            cluster.startNodesAndWait();
+            assertThat(cluster.executeWithRetries("SELECT count(*) FROM orders"))
+                    .containsExactly("0");
+        });
+    }
+
+    @Test
+    void emptiedNodesRecoverFromTheNewestSurvivor() {
+        runSeeds(seed -> {
+            SimulatedCluster cluster = loseMajorityAfterMove(seed, 4);
+            LOST_NODE_IDS.forEach(cluster::addEmptyNode);
+            cluster.stopAndAcceptDataLoss();
+            cluster.startNodesAndWait();
+            assertAllRowsExist(cluster);
+        });
+    }
+
+    private static SimulatedCluster startWithOneDataNode(long seed) {
+        SimulatedCluster cluster = new SimulatedCluster(
+                new Simulation(seed), 4, SETTINGS, nodeId -> nodeId == 3 ? DATA_ROLES : List.of(Role.CONTROLLER));
+        cluster.startNodesAndWait();
+        cluster.executeSql(3, "CREATE TABLE orders (id smallserial PRIMARY KEY, amount int)");
+        cluster.simulation().runFor(SETTLING_TIME);
+        return cluster;
     }
 
     /** With an {@code initialNodeCount} of 3, node 3 joins after node 2 has stopped. */

@@ -2,10 +2,12 @@ package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.controller.ClusterBootstrap;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.simulation.SeedRunner;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -71,6 +73,30 @@ class NodeIdentitySimulationTest {
                     .hasMessageContaining("node 2 was replaced");
             cluster.startNodesAndWait();
         });
+    }
+
+    @Test
+    void emptySoleSeedRejoinsItsCluster() throws IOException {
+        Simulation simulation = new Simulation(1);
+        SimulatedCluster cluster = new SimulatedCluster(simulation, 3, SETTINGS);
+        cluster.useSoleSeed();
+        simulation.node(0).disk().open(ClusterBootstrap.CREATION_MARKER).close();
+        try (var _ = SimulationLogFilter.install()) {
+            cluster.startNodesAndWait();
+            cluster.executeSql(0, "CREATE TABLE orders (id int PRIMARY KEY)");
+            simulation.runFor(TIMEOUT);
+            simulation.node(0).crash();
+            simulation.node(0).restoreStorage(SimulatedNode.StorageImage.EMPTY);
+
+            simulation.network().partition(List.of(0), List.of(1, 2));
+            cluster.startNode(0);
+            simulation.runFor(TIMEOUT);
+            assertThat(cluster.acceptsClients(0)).isFalse();
+            simulation.network().heal();
+
+            cluster.startNodesAndWait();
+            assertThat(cluster.executeSql(0, "SELECT count(*) FROM orders")).containsExactly("0");
+        }
     }
 
     @Test

@@ -44,6 +44,7 @@ public final class SimulatedCluster {
 
     private final Simulation simulation;
     private List<Integer> nodeIds;
+    private boolean hasSoleSeed;
     private final ClusterSettings settings;
     private ReplicationOptions replication;
     private List<Integer> survivingNodeIds = List.of();
@@ -161,8 +162,8 @@ public final class SimulatedCluster {
                 nodeId, rolesByNodeId.apply(nodeId), host, host + ":1", host + ":2", host + ":3", shardLaneCount);
         NodeConfig config = new NodeConfig(
                 descriptor,
-                SEED_IDS,
-                nodeIds.size(),
+                hasSoleSeed ? List.of(0) : SEED_IDS,
+                hasSoleSeed ? 1 : nodeIds.size(),
                 settings,
                 Catalog.EMPTY,
                 new MemoryPlan.Shares(memoryBytes, descriptor.roles()),
@@ -209,6 +210,12 @@ public final class SimulatedCluster {
         setLostNodeIds(lostNodeIds);
     }
 
+    /** Ends every process, and makes later starts pass {@code --unsafe-accept-data-loss} without ids. */
+    void stopAndAcceptDataLoss() {
+        stopAndLoseNodes(List.of());
+        replication = replication.withUnsafeAcceptDataLoss(List.of());
+    }
+
     void setLostNodeIds(List<Integer> lostNodeIds) {
         replication = ReplicationOptions.forMemoryBudget(memoryBytes / 16);
         replication = lostNodeIds.isEmpty() ? replication : replication.withUnsafeAcceptDataLoss(lostNodeIds);
@@ -217,6 +224,11 @@ public final class SimulatedCluster {
     /** Makes later starts pass {@code --surviving-nodes}. */
     void setSurvivingNodeIds(List<Integer> ids) {
         survivingNodeIds = ids;
+    }
+
+    /** Makes node 0 the only seed and the only initial node. */
+    void useSoleSeed() {
+        hasSoleSeed = true;
     }
 
     void addEmptyNode(int nodeId) {
