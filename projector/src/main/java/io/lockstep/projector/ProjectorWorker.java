@@ -14,6 +14,7 @@ import io.lockstep.projector.state.CacheBudget;
 import io.lockstep.projector.state.StateCache;
 import io.lockstep.projector.state.StoreUpdate;
 import io.lockstep.projector.state.StoreWriter;
+import io.lockstep.protocol.StuckTaskErrors;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.CutAgeTimer;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -28,6 +29,7 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.WriteStage;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.runtime.work.TaskOwner;
 import io.lockstep.sql.SqlError;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.StateStore;
@@ -230,7 +232,11 @@ final class ProjectorWorker {
         placed.forEach((id, dataflow) -> {
             ReplicaAdmission.Decision decision = getDecision(dataflow);
             if (!(decision instanceof ReplicaAdmission.Wait) && !deletingPartitions.contains(id)) {
-                replicas.computeIfAbsent(id, _ -> new ProjectorReplica(dataflow, id.partition(), decision, services));
+                loop.taskTracker()
+                        .runForOwner(
+                                new TaskOwner.Index(dataflow.indexId()),
+                                () -> replicas.computeIfAbsent(
+                                        id, _ -> new ProjectorReplica(dataflow, id.partition(), decision, services)));
             }
         });
         publishedReplicas = List.copyOf(replicas.values());
@@ -253,6 +259,9 @@ final class ProjectorWorker {
     }
 
     private ReplicaAdmission.Decision getDecision(Dataflow dataflow) {
+        if (loop.taskTracker().wasStuck(new TaskOwner.Index(dataflow.indexId()))) {
+            return new ReplicaAdmission.Quarantine(StuckTaskErrors.INDEX);
+        }
         return storeFailure != null
                 ? new ReplicaAdmission.Quarantine(storeFailure)
                 : admission.getDecision(dataflow.definition());

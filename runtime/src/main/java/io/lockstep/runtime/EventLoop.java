@@ -2,6 +2,7 @@ package io.lockstep.runtime;
 
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.work.ComputeThread;
+import io.lockstep.runtime.work.TaskTracker;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -23,6 +24,8 @@ public interface EventLoop extends Executor {
     default long cpuNanos() {
         return 0;
     }
+
+    TaskTracker taskTracker();
 
     RandomGenerator random();
 

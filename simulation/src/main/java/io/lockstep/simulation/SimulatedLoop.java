@@ -4,6 +4,7 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.work.ComputeThread;
+import io.lockstep.runtime.work.TaskTracker;
 import io.lockstep.runtime.work.WorkMeter;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -28,6 +29,7 @@ public final class SimulatedLoop implements EventLoop {
     private final SimulatedNode node;
     private final MemoryPool computationMemory;
     private final FifoChannel tasks;
+    private final TaskTracker taskTracker = new TaskTracker();
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
     private final Set<BlockingCall<?>> unstartedCalls = new LinkedHashSet<>();
     private boolean paused;
@@ -52,6 +54,11 @@ public final class SimulatedLoop implements EventLoop {
     @Override
     public long wallClockMicros() {
         return START_WALL_CLOCK_MICROS + simulation.nowNanos() / 1000 + node.wallClockOffsetMicros();
+    }
+
+    @Override
+    public TaskTracker taskTracker() {
+        return taskTracker;
     }
 
     @Override

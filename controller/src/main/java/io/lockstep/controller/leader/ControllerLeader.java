@@ -29,6 +29,7 @@ import io.lockstep.runtime.Message;
 import io.lockstep.runtime.PeerAdmission;
 import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.runtime.work.TaskOwner;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -120,8 +121,16 @@ public final class ControllerLeader {
             case ControllerMessage.Execute execute
             when !nodes.isRegistered(sender.nodeId(), execute.incarnation()) ->
                 responder.accept(new ControllerMessage.RetryLater("this node to rejoin the cluster"));
+            // Another leader may have run the command, so this one cannot report that it failed.
+            case ControllerMessage.Execute execute
+            when draft.loop().taskTracker().wasStuck(new TaskOwner.ControllerRequest(execute.requestId())) ->
+                responder.accept(new ControllerMessage.RetryLater("a leader that this command has not stopped before"));
             case ControllerMessage.Execute(UUID requestId, long _, ControllerCommand command) -> {
-                commands.execute(sender.nodeId(), requestId, command);
+                draft.loop()
+                        .taskTracker()
+                        .runForOwner(
+                                new TaskOwner.ControllerRequest(requestId),
+                                () -> commands.execute(sender.nodeId(), requestId, command));
                 responses.addWaiter(requestId, responder);
                 advanceCommands();
             }

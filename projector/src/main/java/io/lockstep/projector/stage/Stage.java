@@ -13,10 +13,13 @@ import io.lockstep.projector.operator.ValueTooLargeException;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StoreUpdate;
 import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.work.Computation;
+import io.lockstep.runtime.work.TaskOwner;
+import io.lockstep.runtime.work.TaskTracker;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -50,6 +53,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     }
 
     private final StageId id;
+    private final @Nullable TaskOwner taskOwner;
     private final int depth;
     private final long startCut;
     private final StageServices services;
@@ -99,6 +103,8 @@ public final class Stage implements StepContext, SharedWatermark.Member {
             StageServices services,
             Consumer<Throwable> onFailure) {
         this.id = id;
+        Dataflow dataflow = services.cluster().metadata().dataflows().get(id.dataflowId());
+        this.taskOwner = dataflow == null ? null : new TaskOwner.Index(dataflow.indexId());
         this.depth = depth;
         this.startCut = startCut;
         this.services = services;
@@ -335,6 +341,8 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         meter = WorkMeter.getCurrent();
         sliceEndUnits = meter.getTotalUnits() + WorkMeter.BUDGET_UNITS;
         sliceEndBytes = sumProcessedBytes() + MAX_BYTES_PER_SLICE;
+        TaskTracker tracker = services.scheduler().getLoop().taskTracker();
+        TaskOwner previousOwner = tracker.replaceOwner(taskOwner);
         try {
             if (hasFailed) {
                 return Outcome.WAITING;
@@ -353,6 +361,8 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         } catch (RuntimeException | StackOverflowError e) {
             onFailure.accept(e);
             return Outcome.WAITING;
+        } finally {
+            tracker.replaceOwner(previousOwner);
         }
     }
 

@@ -30,7 +30,9 @@ import java.security.SecureRandom;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Function;
@@ -57,6 +59,9 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     private final ExecutorService blockingExecutor = startPool("blocking-", BLOCKING_THREAD_COUNT);
     private final ExecutorService backgroundExecutor;
     private final ExecutorService handshakeExecutor;
+    private final ScheduledExecutorService watchdogExecutor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("watchdog").daemon().factory());
+    private final LoopWatchdog watchdog;
     private final PeerNetwork network;
     private final Disk disk;
     private final MeterRegistry metrics;
@@ -91,10 +96,13 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
         this.network = new PeerNetwork(peerSettings, loops, handshakeExecutor, metrics, largeArrays);
         this.disk = disk;
         this.metrics = metrics;
+        this.watchdog = new LoopWatchdog(loops, disk, LoopWatchdog.MAX_TASK_CPU_NANOS, this::halt);
+        watchdog.loadStuckOwners();
     }
 
     public void start() {
         loops.forEach(SystemEventLoop::start);
+        var _ = watchdogExecutor.scheduleWithFixedDelay(watchdog::checkLoops, 1, 1, SECONDS);
     }
 
     public InetSocketAddress listenForPeers(InetSocketAddress address) throws IOException {
@@ -169,6 +177,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
 
     @Override
     public void close() {
+        watchdogExecutor.shutdownNow();
         loops.forEach(SystemEventLoop::stop);
         blockingExecutor.shutdownNow();
         backgroundExecutor.shutdownNow();

@@ -5,6 +5,7 @@ import io.lockstep.protocol.shard.ShardMessage.Request;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.Address;
+import io.lockstep.runtime.work.TaskOwner;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import java.util.List;
@@ -19,6 +20,7 @@ final class ActiveRequest {
 
     final Request message;
     final Address sender;
+    final TaskOwner taskOwner;
     final long sizeBytes;
 
     /** Whether {@link #sizeBytes} counts against the admission limit. */
@@ -30,6 +32,7 @@ final class ActiveRequest {
     ActiveRequest(Request message, Address sender, ClientRequests client, ClientRequests.Slot slot) {
         this.message = message;
         this.sender = sender;
+        this.taskOwner = new TaskOwner.ShardRequest(message.clientId(), message.shardId(), message.sequence());
         this.client = client;
         this.slot = slot;
         this.sizeBytes = OVERHEAD_BYTES

@@ -1,5 +1,6 @@
 package io.lockstep.shard.leader;
 
+import io.lockstep.protocol.StuckTaskErrors;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.Request;
@@ -8,6 +9,7 @@ import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.work.Computation;
+import io.lockstep.runtime.work.TaskTracker;
 import io.lockstep.shard.change.RowKey;
 import io.lockstep.shard.execution.CompiledPlan;
 import io.lockstep.shard.execution.RowReader;
@@ -68,6 +70,18 @@ public final class ShardLeader {
             return;
         }
         ActiveRequest request = new ActiveRequest(message, sender, client, slot);
+        TaskTracker tracker = services.loop.taskTracker();
+        if (tracker.wasStuck(request.taskOwner)) {
+            if (!answerFromHistory(request)) {
+                respond(request, ShardResult.ofError(state.shardId(), StuckTaskErrors.REQUEST));
+            }
+            return;
+        }
+        tracker.runForOwner(request.taskOwner, () -> resolvePlans(request));
+    }
+
+    private void resolvePlans(ActiveRequest request) {
+        Request message = request.message;
         if (message.operation() instanceof Operation.Execute execute && PlanCache.hasLargePlans(execute)) {
             compilePlansOffLoop(request, execute);
             return;

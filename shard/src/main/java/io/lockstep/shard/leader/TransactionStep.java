@@ -78,7 +78,7 @@ final class TransactionStep {
             return;
         }
         context.transactions.register(transaction, operation);
-        if (context.locks.acquire(transaction.getClaim(), listLockedTables(), this::runStatements)) {
+        if (context.locks.acquire(transaction.getClaim(), listLockedTables(), this::onLocksAcquired)) {
             runStatements();
         } else if (context.locks.countCompetingWaiters(transaction.getClaim()) > MAX_LOCK_WAITERS) {
             context.services.overloadCounter.increment();
@@ -130,6 +130,11 @@ final class TransactionStep {
     void fail(SqlError error) {
         lockTimer.cancel();
         respond(ShardResult.ofError(context.shardId, error));
+    }
+
+    /** Runs within the task of the request that released the locks. */
+    private void onLocksAcquired() {
+        context.services.loop.taskTracker().runForOwner(request.taskOwner, this::runStatements);
     }
 
     private void runStatements() {

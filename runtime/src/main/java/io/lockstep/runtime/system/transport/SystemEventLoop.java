@@ -8,6 +8,7 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.work.ComputeThread;
+import io.lockstep.runtime.work.TaskTracker;
 import io.netty.channel.ManualIoEventLoop;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -44,6 +45,7 @@ public final class SystemEventLoop implements EventLoop {
     private final ComputeThreads computeThreads;
     private final Consumer<Throwable> onFatalError;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    private final TaskTracker taskTracker = new TaskTracker();
     private final Queue<Runnable> localTasks = new ArrayDeque<>();
     private final Queue<Runnable> lowPriorityTasks = new ArrayDeque<>();
     private final Queue<Runnable> afterEventTasks = new ArrayDeque<>();
@@ -75,6 +77,10 @@ public final class SystemEventLoop implements EventLoop {
         return io;
     }
 
+    public StackTraceElement[] getStackTrace() {
+        return thread.getStackTrace();
+    }
+
     public boolean isCurrentThread() {
         return io.inEventLoop();
     }
@@ -92,6 +98,11 @@ public final class SystemEventLoop implements EventLoop {
     @Override
     public long cpuNanos() {
         return THREADS.getThreadCpuTime(thread.threadId());
+    }
+
+    @Override
+    public TaskTracker taskTracker() {
+        return taskTracker;
     }
 
     @Override
@@ -169,6 +180,9 @@ public final class SystemEventLoop implements EventLoop {
     }
 
     public void runGuarded(Runnable task) {
+        if (isCurrentThread()) {
+            taskTracker.countTask();
+        }
         try {
             task.run();
         } catch (RuntimeException | Error e) {
@@ -182,6 +196,8 @@ public final class SystemEventLoop implements EventLoop {
             flushOutput();
             runTaskRounds();
             runAndFlush(lowPriorityTasks);
+            // The socket handlers of one iteration count as a task.
+            taskTracker.countTask();
             if (localTasks.isEmpty() && lowPriorityTasks.isEmpty()) {
                 io.run(0);
             } else {

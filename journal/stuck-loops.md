@@ -1,0 +1,32 @@
+# Stuck event loops
+
+## Problem
+
+Independent model testers of SQL and views found three inputs on which a task of an event loop never finished. In each case the node
+stayed `up`, and the resend after the failover stopped the next leader too, until an operator restarted the nodes. The inputs are fixed,
+but nothing noticed the stuck loop, so the next unmetered call would do the same.
+
+## Fix
+
+`LoopWatchdog` samples each loop's task count and thread CPU time once a second. After 30 s within one task, it stores the task's
+`TaskOwner` and halts the process. Shard leaders, the controller's leader and projectors name their owner, and refuse a stored one.
+
+| Option not built | Why |
+| --- | --- |
+| A wall-clock limit | A pause or a busy machine would end healthy nodes |
+| Interrupt the task | Java cannot stop a thread, and the loop's state would be half changed |
+| Store the dataflow's id | The automatic rebuild has a new id, and evaluates the same row |
+| Retry the view with the backoff of [crash-loops.md](crash-loops.md) | That guard only guesses the cause. Here it is known, and each retry would end two nodes |
+| Never resend | Every failover would turn the writes in flight into unknown outcomes |
+
+## Cost and limits
+
+A task costs one more store, and a shard request one small record and a set lookup. Neither was measured.
+
+A failover is much faster than the limit, so one request can still end a majority of its group, each node once. Its 10 or 15 s timeout
+expires before they restart. A task without an owner, such as a gateway's, ends its node and stores nothing. Blocking and compute
+threads are not watched.
+
+## Tests
+
+`LoopWatchdogTest`, `StuckRequestTest`, `StuckCommandTest` and `StuckIndexTest`.

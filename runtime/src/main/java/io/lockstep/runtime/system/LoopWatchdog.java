@@ -1,0 +1,100 @@
+package io.lockstep.runtime.system;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.runtime.Disk;
+import io.lockstep.runtime.system.transport.SystemEventLoop;
+import io.lockstep.runtime.work.TaskOwner;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends a node on which one task of an event loop does not finish, and stores the task's owner. It measures the CPU time
+ * of the loop's thread, which a pause, a garbage collection or a busy machine does not raise. See journal/stuck-loops.md.
+ */
+final class LoopWatchdog {
+    /** Exceeds the time for which a request waits for a leader, so its resends normally end before a node restarts. */
+    static final long MAX_TASK_CPU_NANOS = SECONDS.toNanos(30);
+
+    /** The task that a loop was running at the last check. */
+    private static final class TaskSample {
+        final SystemEventLoop loop;
+        long taskCount = -1;
+        long startCpuNanos;
+        long usedCpuNanos;
+
+        @Nullable
+        TaskOwner owner;
+
+        TaskSample(SystemEventLoop loop) {
+            this.loop = loop;
+        }
+
+        void updateUsage() {
+            // The count is read between the two clock readings, so the difference lies within one task.
+            long cpuNanos = loop.cpuNanos();
+            owner = loop.taskTracker().getOwner();
+            long currentTaskCount = loop.taskTracker().getTaskCount();
+            if (currentTaskCount == taskCount) {
+                usedCpuNanos = cpuNanos - startCpuNanos;
+            } else {
+                taskCount = currentTaskCount;
+                startCpuNanos = loop.cpuNanos();
+                usedCpuNanos = 0;
+            }
+        }
+    }
+
+    private final List<TaskSample> samples;
+    private final Disk disk;
+    private final long maxTaskCpuNanos;
+    private final Consumer<Throwable> onStuck;
+
+    LoopWatchdog(List<SystemEventLoop> loops, Disk disk, long maxTaskCpuNanos, Consumer<Throwable> onStuck) {
+        this.samples = loops.stream().map(TaskSample::new).toList();
+        this.disk = disk;
+        this.maxTaskCpuNanos = maxTaskCpuNanos;
+        this.onStuck = onStuck;
+    }
+
+    /** Tells the loops which owners earlier processes stored. Call it before they start. */
+    void loadStuckOwners() {
+        List<TaskOwner> owners = StuckOwners.readOwners(disk);
+        samples.forEach(sample -> sample.loop.taskTracker().setStuckOwners(owners));
+    }
+
+    void checkLoops() {
+        samples.forEach(TaskSample::updateUsage);
+        samples.stream()
+                .filter(sample -> sample.usedCpuNanos > maxTaskCpuNanos)
+                .findFirst()
+                .ifPresent(this::reportStuckTask);
+    }
+
+    private void reportStuckTask(TaskSample stuck) {
+        var failure = new IllegalStateException("an event loop is stuck: one task has used %d s of CPU time for %s"
+                .formatted(
+                        NANOSECONDS.toSeconds(stuck.usedCpuNanos),
+                        stuck.owner == null ? "no known request or view" : stuck.owner));
+        try {
+            failure.setStackTrace(stuck.loop.getStackTrace());
+            StuckOwners.addOwners(disk, listStuckOwners());
+        } finally {
+            onStuck.accept(failure);
+        }
+    }
+
+    /** Includes the loops that became stuck slightly later, each of which would otherwise cost another restart. */
+    private List<TaskOwner> listStuckOwners() {
+        List<TaskOwner> owners = new ArrayList<>();
+        for (TaskSample sample : samples) {
+            if (sample.owner != null && sample.usedCpuNanos > maxTaskCpuNanos / 2) {
+                owners.add(sample.owner);
+            }
+        }
+        return owners;
+    }
+}
