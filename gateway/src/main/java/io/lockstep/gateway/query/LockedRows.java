@@ -13,19 +13,24 @@ import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ScanQuery;
+import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.ByteKey;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** The rows under a transaction's own shard key values, which are read from their leaders since no cut has its uncommitted writes. */
-final class LockedRows {
+public final class LockedRows {
     static final LockedRows NONE = new LockedRows(Map.of(), 0);
 
     private static final String PURPOSE = "the rows under the transaction's shard key values";
@@ -59,6 +64,20 @@ final class LockedRows {
             }
             return new LockedRows(pages, byteCount);
         });
+    }
+
+    /** Locks {@code tables} under each of {@code keys}, in one request per key, without reading their rows. */
+    public static LoopFuture<Void> lockTables(
+            Session session, Catalog catalog, List<Table> tables, Collection<ByteKey> keys) {
+        Set<Integer> tableIds = new HashSet<>();
+        for (Table table : tables) {
+            if (!keys.isEmpty() && table.hasPrimaryKey() && tableIds.add(table.id())) {
+                Plan noRows = new Plan.Limit(Plans.scanTable(table), new Expression.Literal(0L, SqlType.BIGINT), null);
+                ShardPlan plan = ShardPlan.ofQuery(catalog, requireNonNull(ScanQuery.match(noRows)));
+                keys.forEach(key -> session.transaction().enqueue(key, ShardCall.ofQuery(plan, new byte[0])));
+            }
+        }
+        return session.coordinator().rows().flush();
     }
 
     boolean hasTable(Table table) {
@@ -101,7 +120,7 @@ final class LockedRows {
                 .thenApply(source -> RowSources.addCloseAction(source, memory::release));
     }
 
-    static List<Table> listScannedTables(Plan plan) {
+    public static List<Table> listScannedTables(Plan plan) {
         return Plans.getScans(plan).stream()
                 .filter(Plan.TableScan.class::isInstance)
                 .map(scan -> ((Plan.TableScan) scan).table())

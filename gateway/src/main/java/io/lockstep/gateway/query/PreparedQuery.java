@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Snapshot;
 import io.lockstep.gateway.session.Transaction;
+import io.lockstep.gateway.transaction.RowParticipant;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;
@@ -163,12 +164,21 @@ public final class PreparedQuery {
                     .thenCompose(_ -> session.token().confirmSchema(catalog.version()))
                     .thenApply(_ -> execute(context, null, LockedRows.NONE));
         }
-        return LockedRows.readTables(session, catalog, scannedTables)
+        return readLockedRows(session)
                 .thenCompose(lockedRows -> lockedRows.openSource(
                         session,
                         () -> coverKeyedShards(context)
                                 .thenCompose(_ -> transaction.isolation().acquireSnapshot(isLatest))
                                 .thenApply(snapshot -> executeAtSnapshot(context, snapshot, lockedRows))));
+    }
+
+    /** Without uncommitted writes the cut has the locked rows, since it covers the position that the lock returns. */
+    private LoopFuture<LockedRows> readLockedRows(Session session) {
+        RowParticipant rows = session.coordinator().rows();
+        return rows.hasWrites()
+                ? LockedRows.readTables(session, catalog, scannedTables)
+                : LockedRows.lockTables(session, catalog, scannedTables, rows.getLockedKeys())
+                        .thenApply(_ -> LockedRows.NONE);
     }
 
     private RowSource executeAtSnapshot(StatementContext context, Snapshot snapshot, LockedRows lockedRows) {

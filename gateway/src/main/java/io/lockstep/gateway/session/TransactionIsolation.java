@@ -21,6 +21,9 @@ public final class TransactionIsolation {
     private boolean hasReadWithoutLock;
     private boolean hasWrite;
 
+    /** Whether a query string or pipeline has begun to read at one cut, which its last statement must use too. */
+    private boolean hasImplicitCut;
+
     TransactionIsolation(Session session, Transaction transaction) {
         this.session = session;
         this.transaction = transaction;
@@ -32,7 +35,21 @@ public final class TransactionIsolation {
 
     /** Returns whether all statements read at one cut. */
     public boolean holdsOneCut() {
-        return session.coordinator().isInBlock() && (isReadOnly() || isRepeatableReader());
+        return hasImplicitCut || (transaction.mayContinue() && (isReadOnly() || isRepeatableReader()));
+    }
+
+    /** Returns whether a read without a lock must keep its cut for the rest of a query string or pipeline. */
+    public boolean needsImplicitCut() {
+        return (isReadOnly() || getLevel() != Isolation.READ_COMMITTED)
+                && !session.coordinator().isInBlock()
+                && transaction.mayContinue();
+    }
+
+    /** Must precede a schema change, whose result the catalog of that cut lacks. */
+    public void releaseImplicitCut() {
+        if (hasImplicitCut) {
+            releaseCut();
+        }
     }
 
     /** A user who cannot write gets repeatable reads from a cut, because a lock would let that user block writers. */
@@ -42,12 +59,15 @@ public final class TransactionIsolation {
 
     /** Returns whether a read must hold the lock on its shard key value. */
     public boolean locksReads() {
-        return (session.coordinator().isInBlock()
-                        || session.coordinator().rows().isActive()
-                        || hasWrite)
-                && !isReadOnly()
-                && session.hasPrivilege(Privilege.WRITE)
-                && getLevel() != Isolation.READ_COMMITTED;
+        return isRepeatableWriter() && (isBlockOrWrite() || (transaction.mayContinue() && !hasReadWithoutLock));
+    }
+
+    private boolean isBlockOrWrite() {
+        return session.coordinator().isInBlock() || session.coordinator().rows().isActive() || hasWrite;
+    }
+
+    private boolean isRepeatableWriter() {
+        return !isReadOnly() && session.hasPrivilege(Privilege.WRITE) && getLevel() != Isolation.READ_COMMITTED;
     }
 
     Isolation getLevel() {
@@ -73,9 +93,10 @@ public final class TransactionIsolation {
 
     /** Records a read of a view or of unlocked rows, if the isolation level allows one. */
     public void recordReadWithoutLock() {
-        if (locksReads()) {
+        if (isRepeatableWriter() && isBlockOrWrite()) {
             throw createIsolationError();
         }
+        hasImplicitCut |= needsImplicitCut();
         hasReadWithoutLock = true;
     }
 
@@ -131,11 +152,16 @@ public final class TransactionIsolation {
         }
     }
 
-    void reset() {
+    private void releaseCut() {
         if (snapshot != null) {
             snapshot.close();
         }
         snapshot = null;
+        hasImplicitCut = false;
+    }
+
+    void reset() {
+        releaseCut();
         level = null;
         isReadOnly = null;
         hasReadWithoutLock = false;

@@ -3,7 +3,7 @@ package io.lockstep.gateway.statement;
 import io.lockstep.gateway.session.Transaction;
 
 /**
- * Tracks whether the current request has used the session's {@link Transaction}. Page reads do not, so a request that has only
+ * Tracks whether the current request has used the session's {@link Transaction}. Page reads do not, unless they share a cut, so a request that has only
  * those neither starts nor commits one.
  */
 final class LazyTransaction {
@@ -29,6 +29,9 @@ final class LazyTransaction {
     }
 
     void recordPageRead() {
+        if (transaction.isolation().needsImplicitCut()) {
+            start();
+        }
         if (state == State.STARTED) {
             transaction.isolation().recordReadWithoutLock();
         } else {

@@ -15,6 +15,7 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.expression.Evaluator;
@@ -208,6 +209,9 @@ public final class StatementExecutor {
         String tag = statement.bound().tag();
         if (!(statement.command() instanceof SessionCommand)) {
             previousCommand = statement.command();
+        }
+        if (statement.requiredPrivilege() == Privilege.ADMIN) {
+            session.transaction().isolation().releaseImplicitCut();
         }
         return switch (statement.command()) {
             case Command.Query _ -> executeQuery(statement, portal, rowLimit);

@@ -91,6 +91,10 @@ public final class RowParticipant implements Participant {
         return isActive() && !keys.isEmpty() && findKey(shardKey) == null;
     }
 
+    public boolean hasWrites() {
+        return keys.stream().anyMatch(key -> key.hasWrites);
+    }
+
     public IntSet getUsedTableIds() {
         return usedTableIds;
     }

@@ -88,8 +88,12 @@ public final class TransactionCoordinator {
                 return finishTransaction(true);
             }
             // A failed COMMIT ends the block. If a statement before it failed, the client skips the COMMIT.
-            state = isInBlock() && rows.hasUnfinishedWrite() ? new Block(getTimestamp()) : new Implicit(getTimestamp());
-            savepoints.clear();
+            if (isInBlock() && rows.hasUnfinishedWrite()) {
+                state = new Block(getTimestamp());
+            } else {
+                state = new Implicit(getTimestamp());
+                savepoints.clear();
+            }
             return LoopFuture.failedFuture(failure);
         });
     }

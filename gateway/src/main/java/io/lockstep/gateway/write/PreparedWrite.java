@@ -52,6 +52,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
     private final boolean hasComputedShardKey;
     private final @Nullable ComputedParameters computedParameters;
     private final @Nullable PreparedQuery source;
+    private final @Nullable WriteLocks locks;
     private final boolean mayChangeImmutableKey;
     private final @Nullable PreparedQuery firstKeyChange;
     private final boolean hasDependentRows;
@@ -83,6 +84,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
                 ? null
                 : new ComputedParameters(catalog, command.computedParameters());
         source = command.source() == null ? null : new PreparedQuery(catalog, command.source());
+        locks = command.lockKeys() == null ? null : new WriteLocks(catalog, command, command.lockKeys());
         mayChangeImmutableKey = command.plan()
                 .mayChangeColumns(table, ImmutableKey.of(catalog, table).columns());
         firstKeyChange = command.keyChangeCheck() == null
@@ -98,16 +100,24 @@ public final class PreparedWrite implements ShardCall.Replanner {
     /** Queues the statement in the session's transaction. */
     public LoopFuture<WriteOutcome> execute(Session session, PackedParameters parameters) {
         session.transaction().isolation().recordWrite();
-        if (source != null) {
-            return writeSourceRows(session, source, parameters.decode());
+        PreparedQuery query = source;
+        if (query != null) {
+            Object[] values = parameters.decode();
+            return acquireLocks(session, parameters).thenCompose(_ -> writeSourceRows(session, query, values));
         }
         byte[] packed = parameters.toByteArray();
-        if (computedParameters == null) {
+        ComputedParameters computation = computedParameters;
+        if (computation == null) {
             return enqueueWrite(session, packed);
         }
-        return computedParameters
-                .computeValues(session, () -> MeteredRows.decodeRow(packed, 0, packed.length))
+        return acquireLocks(session, parameters)
+                .thenCompose(
+                        _ -> computation.computeValues(session, () -> MeteredRows.decodeRow(packed, 0, packed.length)))
                 .thenCompose(computed -> enqueueWrite(session, Bytes.concat(packed, computed)));
+    }
+
+    private LoopFuture<Void> acquireLocks(Session session, PackedParameters parameters) {
+        return locks == null ? LoopFuture.DONE : locks.acquireLocks(session, parameters.decode());
     }
 
     private LoopFuture<WriteOutcome> writeSourceRows(Session session, PreparedQuery query, Object[] parameters) {

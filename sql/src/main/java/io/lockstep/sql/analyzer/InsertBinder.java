@@ -54,18 +54,26 @@ final class InsertBinder {
                 target.bindReturning(scope.withFields(target.createScope().fields()));
         int parameterCount = analysis.getParameterTypes().size();
         if (source instanceof Plan.Values values && values.rows().size() == 1) {
-            return WriteTarget.createCommand(
-                    createWrite(
-                            expandRow(columns, values.rows().getFirst()),
-                            onConflict,
-                            returning.values(),
-                            null,
-                            parameterCount),
-                    returning);
+            List<Expression> row = expandRow(columns, values.rows().getFirst());
+            Command.Write write = createWrite(row, onConflict, returning.values(), null, parameterCount);
+            return WriteTarget.createCommand(addLockKey(write, row, parameterCount), returning);
         }
         List<Expression> row = expandRow(columns, createParameters(source.types(), parameterCount));
-        return WriteTarget.createCommand(
-                createRepeatedWrite(row, onConflict, returning.values(), source, parameterCount), returning);
+        Command.Write write = createRepeatedWrite(row, onConflict, returning.values(), source, parameterCount);
+        return WriteTarget.createCommand(addLockKey(write, row, parameterCount), returning);
+    }
+
+    /** Makes {@code write} lock first if it reads tables, and the shard key value in {@code row} is constant. */
+    private Command.Write addLockKey(Command.Write write, List<Expression> row, int parameterCount) {
+        Plan source = write.source() == null ? Plans.SINGLE_ROW : write.source();
+        if (!LockKeyPlanner.scansTables(new Plan.Project(source, write.computedParameters()))) {
+            return write;
+        }
+        Expression key = row.get(table.getShardKeyColumn());
+        return write.withLockKeys(LockKeyPlanner.planKey(
+                key instanceof Expression.Parameter parameter && parameter.index() >= parameterCount
+                        ? LockKeyPlanner.findConstant(source, parameter.index() - parameterCount)
+                        : key));
     }
 
     private Command.Write createRepeatedWrite(

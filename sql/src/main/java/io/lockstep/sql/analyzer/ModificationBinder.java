@@ -20,6 +20,7 @@ import io.lockstep.sql.syntax.Statement;
 import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Binds UPDATE and DELETE to a plan for one shard key value and, if there may be several, a query for the values. If a
  * row's fate depends on other relations, the query finds the rows one by one and brings the values of those relations
- * along. The shard then evaluates the condition again on the locked row, as PostgreSQL does under READ COMMITTED.
+ * along. That query runs under the lock if the values can be found first, and the shard applies a {@link RowRecheck}.
  */
 final class ModificationBinder {
     private final Analysis analysis;
@@ -96,54 +97,78 @@ final class ModificationBinder {
                                 returning.values())
                         .flatMap(List::stream)
                         .anyMatch(ParameterHoister::needsGatewayPerRow);
-        return WriteTarget.createCommand(needsGatewayPerRow ? planPerRow() : planPerShardKey(), returning);
+        ShardKeyFilter filter = ShardKeyFilter.split(table, where);
+        return WriteTarget.createCommand(needsGatewayPerRow ? planPerRow(filter) : planPerShardKey(filter), returning);
     }
 
-    private Command.Write planPerShardKey() {
+    private Command.Write planPerShardKey(ShardKeyFilter filter) {
         ParameterHoister hoister =
                 new ParameterHoister(analysis.getParameterTypes().size());
         Expression keyColumn = Plans.getColumnReferences(input).get(table.getShardKeyColumn());
-        ShardKeyFilter filter = ShardKeyFilter.split(table, where);
         List<Expression> residual = filter.otherConjuncts();
         Expression singleKey = filter.value();
         if (singleKey != null) {
             return new Command.Write(
-                    createPlan(List.of(hoister.hoistShardKey(singleKey)), residual, hoister),
-                    null,
-                    hoister.getHoistedExpressions(),
-                    null);
+                            createPlan(List.of(hoister.hoistShardKey(singleKey)), hoister.hoistAll(residual), hoister),
+                            null,
+                            hoister.getHoistedExpressions(),
+                            null)
+                    .withLockKeys(planSubqueryLocks(filter, hoister));
         }
         // A volatile conjunct must be evaluated only once per row, here by the shard.
         Plan keys = new Plan.Distinct(
                 filter.valueArray() == null
                         ? new Plan.Project(Plans.addFilter(input, removeVolatile(residual)), List.of(keyColumn))
-                        : selectElements(filter.valueArray()));
+                        : LockKeyPlanner.selectElements(filter.valueArray()));
         WritePlan plan = createPlan(
-                List.of(hoister.addParameter(Plans.getColumnReferences(keys).getFirst())), residual, hoister);
-        return createRepeatedWrite(plan, keys, hoister);
+                List.of(hoister.addParameter(Plans.getColumnReferences(keys).getFirst())),
+                hoister.hoistAll(residual),
+                hoister);
+        return createRepeatedWrite(plan, keys, hoister).withLockKeys(planSubqueryLocks(filter, hoister));
     }
 
-    private Command.Write planPerRow() {
+    private static @Nullable Plan planSubqueryLocks(ShardKeyFilter filter, ParameterHoister hoister) {
+        return LockKeyPlanner.scansTables(new Plan.Project(Plans.SINGLE_ROW, hoister.getHoistedExpressions()))
+                ? LockKeyPlanner.planNamedKeys(filter)
+                : null;
+    }
+
+    private Command.Write planPerRow(ShardKeyFilter filter) {
         ParameterHoister hoister = new ParameterHoister(
                 analysis.getParameterTypes().size(), table.columns().size());
         List<Expression> key = table.primaryKey().stream()
                 .map(Plans.getColumnReferences(input)::get)
                 .map(hoister::addParameter)
                 .toList();
-        WritePlan plan = createPlan(key, removeVolatile(Expressions.splitConjuncts(where)), hoister);
-        hoister.getHoistedExpressions().forEach(this::rejectStaleRead);
+        RowRecheck recheck = new RowRecheck(
+                analysis, table, hoister, where, Lists.transform(assignments, WritePlan.Assignment::value));
+        WritePlan plan = createPlan(key, recheck.createConjuncts(), hoister);
+        removeVolatile(Expressions.splitConjuncts(where)).forEach(this::rejectStaleRead);
+        assignments.forEach(assignment -> rejectStaleRead(assignment.value()));
+        boolean searchesKeys = recheck.hasGuardedColumns() && filter.value() == null && filter.valueArray() == null;
         Plan matches = new Plan.Filter(input, where);
         return createRepeatedWrite(
-                plan,
-                input instanceof Plan.TableScan ? matches : Plans.keepFirstRows(matches, table.primaryKey(), List.of()),
-                hoister);
+                        plan,
+                        input instanceof Plan.TableScan
+                                ? matches
+                                : Plans.keepFirstRows(matches, table.primaryKey(), List.of()),
+                        hoister)
+                .withLockKeys(searchesKeys ? planMatchingKeys() : LockKeyPlanner.planNamedKeys(filter));
     }
 
-    /** A subquery runs before the row is locked, so computing a column from its old value could lose an update. */
-    private void rejectStaleRead(Expression hoisted) {
+    /** Returns a query for the shard key values of the matching rows, unless it would repeat a volatile call. */
+    private @Nullable Plan planMatchingKeys() {
+        Plan keys = new Plan.Distinct(new Plan.Project(
+                new Plan.Filter(input, where),
+                List.of(Plans.getColumnReferences(input).get(table.getShardKeyColumn()))));
+        return Expressions.callsVolatileFunction(keys) ? null : Optimizer.optimizeQuery(keys);
+    }
+
+    /** A subquery may run before the row is locked, so it must not compute a column from its old value. */
+    private void rejectStaleRead(Expression expression) {
+        BitSet gatewayColumns = ParameterHoister.findGatewayColumns(expression);
         for (WritePlan.Assignment assignment : assignments) {
-            if (!(hoisted instanceof Expression.Column)
-                    && Expressions.getReferencedColumns(hoisted).get(assignment.column())) {
+            if (gatewayColumns.get(assignment.column())) {
                 throw SqlException.unsupported("a subquery or session function that reads the assigned column \""
                                 + table.columns().get(assignment.column()).name() + "\"")
                         .withHint("Use UPDATE ... FROM.");
@@ -180,7 +205,7 @@ final class ModificationBinder {
                 : new Command.RowCheck(Optimizer.optimize(violations), key.error());
     }
 
-    /** Plans the change of the rows whose primary key starts with {@code keyValues} and that satisfy {@code residual}. */
+    /** Plans the change of the rows whose primary key starts with {@code keyValues} and that satisfy the hoisted {@code residual}. */
     private WritePlan createPlan(List<Expression> keyValues, List<Expression> residual, ParameterHoister hoister) {
         List<Expression> conjuncts = new ArrayList<>();
         for (int i = 0; i < keyValues.size(); i++) {
@@ -189,7 +214,7 @@ final class ModificationBinder {
                     Plans.getColumnReferences(input).get(table.primaryKey().get(i)),
                     keyValues.get(i)));
         }
-        conjuncts.addAll(hoister.hoistAll(residual));
+        conjuncts.addAll(residual);
         Expression filter = Expressions.combineConjuncts(conjuncts);
         List<WritePlan.Assignment> changes =
                 Plans.mapAll(assignments, assignment -> assignment.mapValue(hoister::hoist));
@@ -203,12 +228,5 @@ final class ModificationBinder {
         return conjuncts.stream()
                 .filter(conjunct -> !Expressions.isVolatile(conjunct))
                 .toList();
-    }
-
-    private static Plan selectElements(Expression array) {
-        Plan elements = new Plan.Unnest(Plans.SINGLE_ROW, array);
-        Expression element = Plans.getColumnReferences(elements).getFirst();
-        return new Plan.Project(
-                new Plan.Filter(elements, new Expression.Not(new Expression.IsNull(element))), List.of(element));
     }
 }

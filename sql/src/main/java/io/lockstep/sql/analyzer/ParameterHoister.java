@@ -6,6 +6,7 @@ import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Optimizer;
 import io.lockstep.sql.plan.ScanQuery;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** Replaces the parts of a write that a shard cannot evaluate by parameters that the gateway computes. */
@@ -31,6 +32,17 @@ final class ParameterHoister {
     static boolean needsGatewayPerRow(Expression expression) {
         return Expressions.anyMatch(
                 expression, node -> needsGateway(node) && (hasColumns(node) || Expressions.isVolatile(node)));
+    }
+
+    /** Returns the columns that are read by the parts of {@code expression} that only the gateway can evaluate. */
+    static BitSet findGatewayColumns(Expression expression) {
+        BitSet columns = new BitSet();
+        Expressions.forEachNode(expression, node -> {
+            if (needsGateway(node)) {
+                columns.or(Expressions.getReferencedColumns(node));
+            }
+        });
+        return columns;
     }
 
     List<Expression> getHoistedExpressions() {

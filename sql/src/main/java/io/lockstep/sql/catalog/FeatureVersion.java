@@ -13,6 +13,12 @@ public final class FeatureVersion {
     /** The first start raises a cluster with a lower version to this one, before any node runs its roles. */
     public static final int OLDEST = 1;
 
+    /** Write plans may call {@code lockstep.require_unchanged}. */
+    public static final int CONCURRENT_UPDATE_ERROR = 2;
+
+    /** The LIMIT or OFFSET of a new view inherits the order of a subquery that has a limit of its own. */
+    public static final int INHERITED_LIMIT_ORDER = 2;
+
     /** Corrects regular expressions, numeric roots, powers and logarithms, and truncating casts to {@code char(n)}. */
     public static final int CORRECTED_FUNCTIONS = 2;
 

@@ -74,6 +74,13 @@ final class SessionFunctions {
         functions.addStrict("lockstep.raise_invalid_definition(text): text", Volatility.VOLATILE, (arguments, _) -> {
             throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, (String) arguments[0]);
         });
+        functions.addStrict("lockstep.require_unchanged(bool): bool", Volatility.VOLATILE, (arguments, _) -> {
+            if (!(Boolean) arguments[0]) {
+                throw new SqlException(
+                        SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
+            }
+            return true;
+        });
         functions.addNonStrict("format_type(oid, int4): text", Volatility.SESSION, createDelegate("format_type"));
         functions.addNonStrict(
                 "set_config(text, text, bool): text", Volatility.SESSION_VOLATILE, createDelegate("set_config"));

@@ -35,13 +35,27 @@ public sealed interface Command
      * @param computedParameters what only the gateway can evaluate (sequences, session functions, subqueries, a random
      *     shard key), over the parameters before them. If there is a source, it evaluates the subqueries instead
      * @param keyChangeCheck finds the rows whose {@link ImmutableKey} the statement would change, if a query can
+     * @param lockKeys a query for the shard key values to lock before {@code source} and {@code computedParameters} run
      */
     record Write(
             WritePlan plan,
             @Nullable Plan source,
             List<Expression> computedParameters,
-            @Nullable RowCheck keyChangeCheck)
-            implements Command {}
+            @Nullable RowCheck keyChangeCheck,
+            @Nullable Plan lockKeys)
+            implements Command {
+        public Write(
+                WritePlan plan,
+                @Nullable Plan source,
+                List<Expression> computedParameters,
+                @Nullable RowCheck keyChangeCheck) {
+            this(plan, source, computedParameters, keyChangeCheck, null);
+        }
+
+        public Write withLockKeys(@Nullable Plan keys) {
+            return new Write(plan, source, computedParameters, keyChangeCheck, keys);
+        }
+    }
 
     /** COPY FROM STDIN. The fields of each row, of the types of {@code columns}, are the parameters of {@code insert}. */
     record CopyFrom(Write insert, List<ResultColumn> columns, CopyOptions options) implements Command {}

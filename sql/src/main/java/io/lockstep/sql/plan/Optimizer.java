@@ -1,5 +1,6 @@
 package io.lockstep.sql.plan;
 
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import java.util.List;
@@ -36,8 +37,12 @@ public final class Optimizer {
      * Optimizes the definition of a view. A view is unordered, so a sort remains only below a limit, and there it is
      * made total: every index of the view and every view above it must select the same rows among ties.
      */
-    public static Plan optimizeView(Plan plan) {
-        return optimize(normalizeSorts(optimize(SubqueryDecorrelator.decorrelate(plan))));
+    public static Plan optimizeView(Plan plan, int featureVersion) {
+        Plan optimized = optimize(SubqueryDecorrelator.decorrelate(plan));
+        return optimize(normalizeSorts(
+                featureVersion >= FeatureVersion.INHERITED_LIMIT_ORDER
+                        ? InheritedOrder.addSorts(optimized)
+                        : optimized));
     }
 
     private static Plan normalizeSorts(Plan plan) {

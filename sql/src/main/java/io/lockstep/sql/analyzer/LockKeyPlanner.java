@@ -1,0 +1,94 @@
+package io.lockstep.sql.analyzer;
+
+import io.lockstep.sql.expression.ComparisonOperator;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.ShardKeyFilter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Plans the query for the shard key values that a write fixes, so that they can be locked before it reads tables. */
+final class LockKeyPlanner {
+    private LockKeyPlanner() {}
+
+    /** Returns a query for the values that {@code filter} names, or null if they depend on stored rows. */
+    static @Nullable Plan planNamedKeys(ShardKeyFilter filter) {
+        Expression array = filter.valueArray();
+        return array != null && isConstant(array) ? selectElements(array) : planKey(filter.value());
+    }
+
+    /** Returns a query for {@code key}, or null unless it is constant during a statement. */
+    static @Nullable Plan planKey(@Nullable Expression key) {
+        return key != null && isConstant(key) ? new Plan.Project(Plans.SINGLE_ROW, List.of(key)) : null;
+    }
+
+    static boolean scansTables(Plan plan) {
+        return Plans.getScans(plan).stream().anyMatch(Plan.TableScan.class::isInstance);
+    }
+
+    /** Returns a query for the elements of {@code array} that are not null. */
+    static Plan selectElements(Expression array) {
+        Plan elements = new Plan.Unnest(Plans.SINGLE_ROW, array);
+        Expression element = Plans.getColumnReferences(elements).getFirst();
+        return new Plan.Project(
+                new Plan.Filter(elements, new Expression.Not(new Expression.IsNull(element))), List.of(element));
+    }
+
+    /** Returns the constant that {@code column} equals in every row of {@code plan} where it is not null, if known. */
+    static @Nullable Expression findConstant(Plan plan, int column) {
+        return switch (plan) {
+            case Plan.Project node -> resolveConstant(node.expressions().get(column), node.input());
+            case Plan.Aggregate node
+            when column < node.groupKeys().size() ->
+                resolveConstant(node.groupKeys().get(column), node.input());
+            case Plan.Filter node -> findEqualConstant(node, column);
+            case Plan.Sort node -> findConstant(node.input(), column);
+            case Plan.Limit node -> findConstant(node.input(), column);
+            case Plan.Distinct node -> findConstant(node.input(), column);
+            case Plan.Join node when column < node.left().types().size() -> findConstant(node.left(), column);
+            case Plan.Join node ->
+                findConstant(node.right(), column - node.left().types().size());
+            case Plan.Values node -> {
+                List<Expression> values = node.rows().stream()
+                        .map(row -> row.get(column))
+                        .distinct()
+                        .toList();
+                yield values.size() == 1 && isConstant(values.getFirst()) ? values.getFirst() : null;
+            }
+            default -> null;
+        };
+    }
+
+    private static @Nullable Expression resolveConstant(Expression expression, Plan input) {
+        return switch (expression) {
+            case Expression.Column column -> findConstant(input, column.index());
+            // Integers of all widths have one key encoding.
+            case Expression.Cast cast
+            when cast.type().isInteger() && cast.operand().type().isInteger() -> resolveConstant(cast.operand(), input);
+            default -> isConstant(expression) ? expression : null;
+        };
+    }
+
+    private static @Nullable Expression findEqualConstant(Plan.Filter filter, int column) {
+        Expression reference = Plans.getColumnReferences(filter).get(column);
+        for (Expression conjunct : Expressions.splitConjuncts(filter.predicate())) {
+            if (conjunct instanceof Expression.Comparison(var operator, var left, var right)
+                    && operator == ComparisonOperator.EQUAL
+                    && (left.equals(reference) || right.equals(reference))) {
+                Expression value = left.equals(reference) ? right : left;
+                if (isConstant(value)) {
+                    return value;
+                }
+            }
+        }
+        return findConstant(filter.input(), column);
+    }
+
+    private static boolean isConstant(Expression expression) {
+        return Expressions.getReferencedColumns(expression).isEmpty()
+                && !Expressions.containsSubquery(expression)
+                && !Expressions.isVolatile(expression);
+    }
+}

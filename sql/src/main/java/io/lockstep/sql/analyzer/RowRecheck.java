@@ -1,0 +1,101 @@
+package io.lockstep.sql.analyzer;
+
+import io.lockstep.sql.catalog.FeatureVersion;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.function.CastContext;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Builds the condition that a shard evaluates on a locked row, which the gateway may have read without a lock. What the
+ * gateway computed from the row's columns is valid only if those columns are unchanged.
+ */
+final class RowRecheck {
+    private final Analysis analysis;
+    private final Table table;
+    private final ParameterHoister hoister;
+
+    /** The conjuncts whose result on the shard does not depend on the row as the gateway read it. */
+    private final List<Expression> exactConjuncts = new ArrayList<>();
+
+    /** The columns that must be unchanged. */
+    private final BitSet guardedColumns = new BitSet();
+
+    RowRecheck(
+            Analysis analysis,
+            Table table,
+            ParameterHoister hoister,
+            Expression where,
+            List<Expression> assignedValues) {
+        this.analysis = analysis;
+        this.table = table;
+        this.hoister = hoister;
+        for (Expression conjunct : Expressions.splitConjuncts(where)) {
+            if (isRepeatable(conjunct)
+                    && retainMutableColumns(ParameterHoister.findGatewayColumns(conjunct))
+                            .isEmpty()) {
+                exactConjuncts.add(conjunct);
+            } else {
+                guardedColumns.or(retainMutableColumns(Expressions.getReferencedColumns(conjunct)));
+            }
+        }
+        assignedValues.forEach(
+                value -> guardedColumns.or(retainMutableColumns(ParameterHoister.findGatewayColumns(value))));
+    }
+
+    boolean hasGuardedColumns() {
+        return !guardedColumns.isEmpty();
+    }
+
+    /** Returns the conjuncts of the condition, with the gateway's parts hoisted. */
+    List<Expression> createConjuncts() {
+        List<Expression> conjuncts = hoister.hoistAll(exactConjuncts);
+        if (!hasGuardedColumns()) {
+            return conjuncts;
+        }
+        // CASE fixes the order of evaluation, so that a row that no longer matches is skipped without an error.
+        return List.of(new Expression.Case(
+                List.of(Expressions.combineConjuncts(conjuncts)),
+                List.of(createGuard()),
+                Expressions.FALSE,
+                SqlType.BOOLEAN));
+    }
+
+    private Expression createGuard() {
+        Expression isUnchanged = Expressions.combineConjuncts(guardedColumns.stream()
+                .mapToObj(Plans.getColumnReferences(Plans.scanTable(table))::get)
+                .<Expression>map(column -> new Expression.Not(analysis.getFactory()
+                        .createIsDistinct(castToText(column), castToText(hoister.addParameter(column)))))
+                .toList());
+        // An older shard cannot raise the error, so it skips the row.
+        return analysis.getCatalog().featureVersion() < FeatureVersion.CONCURRENT_UPDATE_ERROR
+                ? isUnchanged
+                : analysis.getFactory().createCall("lockstep.require_unchanged", List.of(isUnchanged));
+    }
+
+    /** Not every type has equality, and equal values such as 1.0 and 1.00 can give different results. */
+    private Expression castToText(Expression value) {
+        return analysis.getFactory().coerce(value, SqlType.TEXT, CastContext.EXPLICIT);
+    }
+
+    /** Removes the joined columns from {@code columns}, and the primary key, by which the shard finds the row. */
+    private BitSet retainMutableColumns(BitSet columns) {
+        BitSet mutableColumns = columns.get(0, table.columns().size());
+        table.primaryKey().forEach(mutableColumns::clear);
+        return mutableColumns;
+    }
+
+    /** Reading the clock again is harmless, unlike repeating a side effect or drawing another random number. */
+    private static boolean isRepeatable(Expression conjunct) {
+        return !Expressions.isVolatile(Expressions.rewrite(
+                conjunct,
+                node -> node instanceof Expression.Call call && call.function().equals("clock_timestamp()")
+                        ? new Expression.Literal(null, call.type())
+                        : node));
+    }
+}
