@@ -100,7 +100,6 @@ class LockOwnershipSimulationTest extends ScriptedSimulationBase {
         owner.execute("COMMIT");
         String result = other.awaitResult();
 
-        knownBug.expectFailure("ERROR 23505");
         assertThat(result).isEqualTo("3");
     }
 }

@@ -63,7 +63,7 @@ class StalePlanSimulationTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            INSERT INTO items SELECT 1, 2, 30, 40 FROM spare | ALTER TABLE items ADD c int; ALTER TABLE items DROP a
+            INSERT INTO items SELECT k, 2, 30, 40 FROM spare | ALTER TABLE items ADD c int; ALTER TABLE items DROP a
             DELETE FROM items WHERE a = 10                   | ALTER TABLE items RENAME TO old; ALTER TABLE spare RENAME TO items
             UPDATE items SET id = 7 WHERE a = 10             | ALTER TABLE items RENAME a TO c; ALTER TABLE items RENAME b TO a
             INSERT INTO items SELECT k, 2, a, b FROM items   | TRUNCATE items
@@ -79,6 +79,19 @@ class StalePlanSimulationTest {
         }
 
         assertThat(executeAcrossDdl(ddl, write).sqlState()).isEqualTo("40001");
+    }
+
+    @Test
+    void writeThatLocksFirstReadsUnderTheNewSchema() {
+        cluster.executeSql(1, "CREATE TABLE items (k int PRIMARY KEY REFERENCES counters, a int, b int)");
+
+        SqlClient.Response response = executeAcrossDdl(
+                "ALTER TABLE items ADD c int; ALTER TABLE items DROP a",
+                "INSERT INTO items SELECT 1, 30, 40 FROM counters");
+
+        assertThat(response.message()).isNull();
+        assertThat(cluster.executeSql(0, "SELECT k FROM items WHERE b = 30 AND c = 40"))
+                .containsExactly("1");
     }
 
     @Test
