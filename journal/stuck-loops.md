@@ -30,3 +30,8 @@ threads are not watched.
 ## Tests
 
 `LoopWatchdogTest`, `StuckRequestTest`, `StuckCommandTest` and `StuckIndexTest`.
+
+On three real nodes, a build without the fixes for regular expressions and many joins got a stuck keyed read, a stuck `CREATE MATERIALIZED VIEW`,
+and a pattern stored in a row that a view evaluates. Each ended two nodes once. After their restart, 24 of 24 writes and another view worked,
+and no node exited in the next 45 s. The third view failed with `54000` until it was dropped and created again. These runs were copies of the
+original scenarios that also restart the nodes, which a local cluster does not do by itself.

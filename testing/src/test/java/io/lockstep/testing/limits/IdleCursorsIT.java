@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.base.Stopwatch;
-import io.lockstep.testing.KnownBug;
 import io.lockstep.testing.process.TestCluster;
 import io.lockstep.testing.session.SqlSession;
 import java.sql.SQLException;
@@ -13,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Thousands of idle cursors, each at a cut of its own, do not stall the views. */
 class IdleCursorsIT {
@@ -21,9 +19,6 @@ class IdleCursorsIT {
     private static final int SESSION_COUNT = 24;
     private static final int CURSORS_PER_SESSION = 250;
     private static final Duration SET_UP_TIMEOUT = Duration.ofSeconds(80);
-
-    @RegisterExtension
-    final KnownBug knownBug = new KnownBug();
 
     private final List<SqlSession> readers = new ArrayList<>();
 
@@ -55,7 +50,6 @@ class IdleCursorsIT {
                 }
             });
 
-            knownBug.expectIntermittentFailure("timed out waiting");
             assertThat((Throwable) failure).isNull();
         }
     }

@@ -22,12 +22,8 @@ public record Retention(long horizon, long[] pinnedCuts) {
         if (toCut > horizon) {
             return fromCut < toCut;
         }
-        for (long pinnedCut : pinnedCuts) {
-            if (pinnedCut >= fromCut) {
-                return pinnedCut < toCut;
-            }
-        }
-        return false;
+        int index = countCutsBelow(pinnedCuts, fromCut);
+        return index < pinnedCuts.length && pinnedCuts[index] < toCut;
     }
 
     long getOldestCut() {
@@ -37,10 +33,29 @@ public record Retention(long horizon, long[] pinnedCuts) {
     /** Moves the horizon forward. A pin on a cut that is no longer retained has no effect. */
     public Retention advanceTo(long newHorizon, long[] sortedPins) {
         long target = Math.max(horizon, newHorizon);
-        return new Retention(
-                target,
-                Arrays.stream(sortedPins)
-                        .filter(cut -> cut < target && contains(cut))
-                        .toArray());
+        int pinCount = countCutsBelow(sortedPins, target);
+        // Every replica calls this at every tick, with up to thousands of pins that rarely change.
+        if (Arrays.equals(sortedPins, 0, pinCount, pinnedCuts, 0, pinnedCuts.length)) {
+            return new Retention(target, pinnedCuts);
+        }
+        long[] retainedCuts = new long[pinCount];
+        int retainedCount = 0;
+        int previousIndex = 0;
+        for (int index = 0; index < pinCount; index++) {
+            long cut = sortedPins[index];
+            while (previousIndex < pinnedCuts.length && pinnedCuts[previousIndex] < cut) {
+                previousIndex++;
+            }
+            if (cut >= horizon || (previousIndex < pinnedCuts.length && pinnedCuts[previousIndex] == cut)) {
+                retainedCuts[retainedCount++] = cut;
+            }
+        }
+        return new Retention(target, Arrays.copyOf(retainedCuts, retainedCount));
+    }
+
+    /** {@code sortedCuts} must not contain duplicates. */
+    private static int countCutsBelow(long[] sortedCuts, long cut) {
+        int index = Arrays.binarySearch(sortedCuts, cut);
+        return index >= 0 ? index : -index - 1;
     }
 }
