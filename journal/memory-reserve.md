@@ -31,7 +31,7 @@ Three nodes of 1g on eight cores, 60 s of load per run. The projector was rewrit
 In the heap dump of the third row, about 205 MiB were counted. A projector held 130 MiB more for one row, and a view read and an audit 30 each.
 Under this load most large statements are refused, the nodes run about 450 full collections, and an unrelated page has a p99 of 380 to 680 ms.
 
-The margin is thus only 30 to 60 MiB, and the problem is not solved. With the heap cut to 420 MiB, a dump showed 60 MiB of frames that two stages had not yet written,
+The margin is thus only 30 to 60 MiB, and the problem was not solved until [a later change](mixed-large-load.md). With the heap cut to 420 MiB, a dump showed 60 MiB of frames that two stages had not yet written,
 30 MiB of operator state and 45 MiB of changes and store batches. A projector counts against the reserve only while it holds its input, and these outlive that. `large_arrays` and `write_sets`
 also reached 156 and 158 MiB, because a peer's message and a finished write set are counted without asking. A Bind message of 31 MiB
 lay in an array of 48 MiB. A portal also kept its sent rows, which alone let 30 idle transactions end a node. With that fixed, one of three finished runs on that machine still

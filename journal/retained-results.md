@@ -13,4 +13,4 @@ was rejected for that reason: it would fail a large request whose first copy a f
 **Cost.** If a response is lost and its result is evicted before the retransmission, the answer comes from the replicated `RequestHistory`.
 It is `40001` if the request has not committed, and `08007` if the history has dropped it too.
 
-**Test.** `ResponseCacheTest.pendingRequestRetainsBoundedResultsAndNoDuplicateRuns`.
+**Test.** `ResponseCacheTest.pendingRequestRetainsBoundedResultsAndNoDuplicateRuns`. `EvictedResultTest` checks the answers after an eviction.
