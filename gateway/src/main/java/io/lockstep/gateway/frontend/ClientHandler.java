@@ -40,6 +40,9 @@ final class ClientHandler implements FrontendHandler {
     private static final SqlError IDLE_TOO_LONG = new SqlError(
             SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "terminating connection due to idle-in-transaction timeout");
 
+    /** Queued writes keep the names of later statements, which no pool counts once those are closed. */
+    private static final int MAX_DEFERRED_NAME_LENGTH = 128;
+
     private final Session session;
     private final PgConnection connection;
     private final StatementRegistry registry;
@@ -107,7 +110,9 @@ final class ClientHandler implements FrontendHandler {
                     registry.addStatement(statementName, statement);
                     executor.addUndoAction(() -> registry.closeStatement(statementName));
                     BackendMessages.writeParseComplete(session.output());
-                }));
+                })
+                .thenCompose(_ ->
+                        statementName.length() > MAX_DEFERRED_NAME_LENGTH ? executor.flushWrites() : LoopFuture.DONE));
     }
 
     @Override

@@ -29,6 +29,10 @@ final class DeferredReplies {
     private static final int MAX_DEFERRED_BYTES = 1 << 20;
     private static final int BYTES_PER_REPLY = 256;
 
+    // The limits for what the reservations of the replies do not cover.
+    private static final int MAX_UNRESERVED_BYTES = 16 << 10;
+    private static final int MAX_UNRESERVED_ACTION_COUNT = 64;
+
     /** Fewer bytes of returned rows are too cheap to encode to need the work meter. */
     private static final int MAX_UNMETERED_BYTES = 1 << 10;
 
@@ -62,7 +66,8 @@ final class DeferredReplies {
     boolean isFull() {
         return !replies.isEmpty()
                 && (lacksMemory
-                        || output.deferredBytes() >= MAX_DEFERRED_BYTES
+                        || output.deferredBytes() >= Math.min(MAX_DEFERRED_BYTES, reservedBytes + MAX_UNRESERVED_BYTES)
+                        || undoActions.size() >= replies.size() + MAX_UNRESERVED_ACTION_COUNT
                         || session.coordinator().rows().isQueueFull());
     }
 

@@ -46,6 +46,24 @@ class SessionMemoryIT {
     }
 
     @Test
+    void queuedWriteDoesNotKeepTheNamesOfClosedStatements() throws Exception {
+        session.execute("CREATE TABLE events (id int PRIMARY KEY)");
+        try (WireClient client = new WireClient(cluster.getUrl(0))) {
+            client.addParse("", "INSERT INTO events VALUES (1)");
+            client.addBind("", "", false);
+            client.addMessage('E', "", 0);
+            String name = "s".repeat(4 << 20);
+            for (int index = 0; index < 128; index++) {
+                client.addParse(name, "SELECT 1");
+                client.addMessage('C', "S" + name);
+                client.flush();
+            }
+            client.addMessage('S');
+            assertThat(client.readUntilReady()).contains("INSERT 0 1").noneMatch(reply -> reply.startsWith("Error"));
+        }
+    }
+
+    @Test
     void longResultsAreRefusedWhileSlowReadersFillTheirPool() throws Exception {
         session.execute(
                 "CREATE TABLE notes (k int, id int, body text, PRIMARY KEY (k, id))",
