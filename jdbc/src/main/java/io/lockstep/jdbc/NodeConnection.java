@@ -12,6 +12,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
+import org.postgresql.jdbc.PgConnection;
 
 /** A pgjdbc connection to one node, and what its server session has seen of the driver's token. Any thread may collect the token. */
 final class NodeConnection {
@@ -39,6 +40,11 @@ final class NodeConnection {
 
     boolean isInTransaction() {
         return connection.getTransactionState() != TransactionState.IDLE;
+    }
+
+    /** With {@code prepareThreshold=-1}, pgjdbc describes SQL before it runs, and confuses the results of two statements. */
+    boolean acceptsTokenPrefix() throws SQLException {
+        return !connection.unwrap(PgConnection.class).getForceBinary();
     }
 
     String getReportedToken() {

@@ -143,7 +143,8 @@ final class RoutingStatement extends AbstractInvocationHandler {
     private Object execute(Invocation call) throws SQLException {
         String sql = call.arguments().length > 0 ? (String) call.arguments()[0] : recording.getSql();
         boolean isStateless = connections.canRoute();
-        boolean isRoutable = isStateless && call.arguments().length == 0 && recording.isRepeatable();
+        boolean isRoutable =
+                isStateless && call.arguments().length == 0 && recording.isRepeatable() && !recording.isUpdatable();
         Route route = isRoutable ? topology.findRoute(sql).orElse(null) : null;
         for (int attempt = 1; ; attempt++) {
             NodeConnection node = isStateless ? selectNode(route) : baseNode;
@@ -239,7 +240,9 @@ final class RoutingStatement extends AbstractInvocationHandler {
         node.startStatement();
         try {
             SessionToken prefixToken =
-                    isSingleExecution(call) && recording.acceptsTokenPrefix() ? node.findMissingToken() : null;
+                    (isSingleExecution(call) && recording.acceptsTokenPrefix() && node.acceptsTokenPrefix())
+                            ? node.findMissingToken()
+                            : null;
             if (prefixToken == null) {
                 node.sendMissingToken();
             }

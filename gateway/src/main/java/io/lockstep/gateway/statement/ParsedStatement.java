@@ -53,6 +53,14 @@ public final class ParsedStatement {
         this.syntaxBytes = (WorkMeter.getCurrent().getAllocatedBytes() - previousBytes) / 2;
     }
 
+    /** Creates a copy of {@code original} with other parameter types, and a compilation of its own. */
+    ParsedStatement(ParsedStatement original, List<SqlType> declaredTypes) {
+        this.syntax = original.syntax;
+        this.declaredTypes = declaredTypes;
+        this.textLength = original.textLength;
+        this.syntaxBytes = 0;
+    }
+
     long estimateBytes() {
         return MIN_BYTES + syntaxBytes + planBytes;
     }

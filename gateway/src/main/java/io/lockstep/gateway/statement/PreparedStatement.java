@@ -26,11 +26,16 @@ public final class PreparedStatement {
     private final @Nullable List<ResultColumn> columns;
     private final boolean usesOnlyPackedParameters;
     private final boolean hasWidePadding;
+
+    /** Differs from {@link #parsed} once a schema change would give the parameters other types than the client knows. */
+    private ParsedStatement typed;
+
     private CompiledStatement compiled;
     private FormatCodes lastFormats = FormatCodes.TEXT;
 
     PreparedStatement(ParsedStatement parsed, CompiledStatement compiled, @Nullable List<ResultColumn> columns) {
         this.parsed = parsed;
+        this.typed = parsed;
         this.compiled = compiled;
         this.columns = columns;
         this.hasWidePadding = hasWidePadding(columns());
@@ -119,19 +124,31 @@ public final class PreparedStatement {
     /** Returns the result of {@link #recompile} if it is cached. */
     @Nullable
     CompiledStatement findCompiled(Session session, Catalog catalog) {
-        CompiledStatement current = parsed.findCompiled(session, catalog);
-        return current == null ? null : adoptCompiled(current);
+        CompiledStatement current = typed.findCompiled(session, catalog);
+        return (current == null || !hasSameParameterTypes(current)) ? null : adoptCompiled(current);
     }
 
     LoopFuture<CompiledStatement> recompile(Session session, Catalog catalog) {
-        return parsed.compile(session, catalog).thenApply(this::adoptCompiled);
+        return typed.compile(session, catalog)
+                .thenCompose(current -> {
+                    if (hasSameParameterTypes(current)) {
+                        return LoopFuture.completedFuture(current);
+                    }
+                    typed = new ParsedStatement(parsed, parameterTypes());
+                    return typed.compile(session, catalog);
+                })
+                .thenApply(this::adoptCompiled);
+    }
+
+    private boolean hasSameParameterTypes(CompiledStatement other) {
+        return other.equals(compiled) || other.bound().parameterTypes().equals(parameterTypes());
     }
 
     private CompiledStatement adoptCompiled(CompiledStatement current) {
         if (!current.equals(compiled)) {
             if (!ResultColumn.haveEqualNamesAndTypes(
                             current.bound().columns(), compiled.bound().columns())
-                    || !current.bound().parameterTypes().equals(parameterTypes())) {
+                    || !hasSameParameterTypes(current)) {
                 throw new SqlException(BackendMessages.CHANGED_RESULT_TYPE);
             }
             compiled = current;

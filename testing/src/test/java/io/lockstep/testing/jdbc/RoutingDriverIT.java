@@ -473,6 +473,17 @@ class RoutingDriverIT {
     }
 
     @Test
+    void forcedBinaryTransferWorksWithAPendingToken() throws SQLException {
+        try (Connection writer = connect("");
+                Connection reader = connect("&prepareThreshold=-1")) {
+            addPayment(writer, 8806);
+
+            assertThat(queryLong(reader, "SELECT total, account FROM totals WHERE account = ?", 8806L))
+                    .isOne();
+        }
+    }
+
+    @Test
     void shutdownBeforeTheDriversOwnQueryDoesNotRepeatAWrite() throws Exception {
         assertThat(incrementDuringShutdown(8802, "SHOW lockstep.token", "lockstep.commit_position"))
                 .isNull();

@@ -104,6 +104,18 @@ class StalePlanSimulationTest {
                 .isEqualTo("0A000");
     }
 
+    @Test
+    void preparedWriteKeepsItsParameterTypesAfterAColumnIsWidened() {
+        SqlClient client = new SqlClient(cluster, 0);
+        cluster.executeAndWait(client, TIMEOUT, "PREPARE addition AS INSERT INTO counters VALUES ($1, $2)");
+        cluster.executeSql(0, "ALTER TABLE counters ALTER n TYPE bigint");
+
+        assertThat(cluster.executeAndWait(client, TIMEOUT, "EXECUTE addition(2, 5)")
+                        .message())
+                .isNull();
+        assertThat(cluster.executeSql(0, "SELECT n FROM counters WHERE k = 2")).containsExactly("5");
+    }
+
     /** Commits {@code ddl} while {@code statements} wait for the lock on the shard key value 1. */
     private SqlClient.Response executeAcrossDdl(String ddl, String... statements) {
         SqlClient lockHolder = new SqlClient(cluster, 0);
