@@ -10,7 +10,6 @@ import io.lockstep.sql.type.TypeKind;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -37,26 +36,36 @@ final class TimeZoneSearch {
 
     /** Returns a result of {@code binder} whose zone-dependent literals all occur in {@code stored}, or throws. */
     <T> T bindLike(T stored, Function<EvaluationContext, T> binder, Function<T, List<Expression>> listExpressions) {
-        Function<T, Set<Expression.Literal>> listLiterals =
+        Function<T, List<Expression.Literal>> listLiterals =
                 listExpressions.andThen(TimeZoneSearch::listTimestampLiterals);
         T probed = binder.apply(PROBE);
-        Set<Expression.Literal> probedLiterals = listLiterals.apply(probed);
+        List<Expression.Literal> probedLiterals = listLiterals.apply(probed);
         if (probedLiterals.isEmpty()) {
             return probed;
         }
-        Set<Expression.Literal> storedLiterals = listLiterals.apply(stored);
+        List<Expression.Literal> storedLiterals = listLiterals.apply(stored);
+        Set<Expression.Literal> storedValues = Set.copyOf(storedLiterals);
+        T reorderedMatch = null;
         T partialMatch = null;
         for (ZoneId zone : listZones()) {
             T bound = binder.apply(new Context(zone));
-            Set<Expression.Literal> literals = listLiterals.apply(bound);
+            List<Expression.Literal> literals = listLiterals.apply(bound);
             if (literals.equals(storedLiterals) || literals.equals(probedLiterals)) {
                 lastZone = zone;
                 return bound;
             }
+            // An earlier optimizer may have moved or repeated the literals.
+            Set<Expression.Literal> values = Set.copyOf(literals);
+            if (reorderedMatch == null && values.equals(storedValues)) {
+                reorderedMatch = bound;
+            }
             // The literals that do not depend on the zone may have been given other types.
-            if (partialMatch == null && storedLiterals.containsAll(Sets.difference(literals, probedLiterals))) {
+            if (partialMatch == null && storedValues.containsAll(Sets.difference(values, Set.copyOf(probedLiterals)))) {
                 partialMatch = bound;
             }
+        }
+        if (reorderedMatch != null) {
+            return reorderedMatch;
         }
         if (partialMatch == null) {
             throw new SqlException(SqlState.INVALID_DATETIME_FORMAT, "no time zone reproduces its timestamp literals");
@@ -75,8 +84,8 @@ final class TimeZoneSearch {
         return zones;
     }
 
-    private static Set<Expression.Literal> listTimestampLiterals(List<Expression> expressions) {
-        Set<Expression.Literal> literals = new LinkedHashSet<>();
+    private static List<Expression.Literal> listTimestampLiterals(List<Expression> expressions) {
+        List<Expression.Literal> literals = new ArrayList<>();
         for (Expression expression : expressions) {
             Expressions.forEachNode(expression, node -> {
                 if (node instanceof Expression.Literal literal

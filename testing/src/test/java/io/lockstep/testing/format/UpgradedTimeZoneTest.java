@@ -13,12 +13,10 @@ import io.lockstep.sql.parser.SqlParser;
 import io.lockstep.sql.plan.BoundStatement;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Plan;
-import io.lockstep.testing.KnownBug;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** An upgrade binds each view again, in the time zone of the session that created it. */
 class UpgradedTimeZoneTest {
@@ -28,9 +26,6 @@ class UpgradedTimeZoneTest {
             return ZoneId.of("Europe/Berlin");
         }
     };
-
-    @RegisterExtension
-    final KnownBug knownBug = new KnownBug();
 
     @Test
     void literalKeepsItsZoneBesideLiteralsWithOffsets() {
@@ -46,7 +41,6 @@ class UpgradedTimeZoneTest {
         Catalog upgraded = CatalogRebinder.rebindCatalog(stored.withFeatureVersion(0), FeatureVersion.LATEST, _ -> {});
         assertThat(getOutput(stored, 1)).isEqualTo(getOutput(stored, 3));
 
-        knownBug.expectFailure("but was: " + getOutput(upgraded, 2));
         assertThat(getOutput(upgraded, 1)).isEqualTo(getOutput(upgraded, 3));
     }
 

@@ -52,7 +52,6 @@ class DriverSessionIT {
     void sharedTokenCoversAnUpdatableResultSet() throws SQLException {
         int staleCount = countStaleReads(DriverSessionIT::insertThroughResultSet, reader -> reader);
 
-        knownBug.expectIntermittentFailure("stale reads");
         assertThat(staleCount).as("stale reads").isZero();
     }
 
