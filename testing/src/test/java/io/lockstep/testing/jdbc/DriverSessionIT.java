@@ -125,7 +125,7 @@ class DriverSessionIT {
             ownCluster.killNode(0);
             SQLException failure = catchThrowableOfType(SQLException.class, () -> queryValue(connection, "SELECT 1"));
 
-            knownBug.expectFailure("08001");
+            knownBug.expectFailure("08006");
             assertThat(failure == null ? null : failure.getSQLState()).isNull();
         }
     }
