@@ -14,6 +14,9 @@ The new plan was accepted if its source query had the same types, whatever it re
 The source must be the same plan over the same storage, and the target must have the same storage. Otherwise the write fails with `40001`.
 An added column still lets it continue.
 
+The first version checked the target only for a source query. A second tester showed that a subquery of `INSERT ... VALUES` over a view
+needs the same.
+
 ## Test
 
 `StalePlanSimulationTest.writeFailsIfItsRowsWouldChangeTheirMeaning` and `sourceRowsSurviveAnAddedColumn`.

@@ -151,10 +151,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
     /** Like {@link #replan}, for rows that were read under the old plan, so that its names must keep their meaning. */
     ShardPlan replanRemainingRows(Catalog catalog) {
         WritePlan rebound = rebindPlan(catalog);
-        // The source may have read the table through a view.
-        boolean hasLostSourceRows =
-                source != null && catalog.getTable(rebound.tableId()).storageId() != table.storageId();
-        if (hasLostSourceRows || !describeTarget(rebound).equals(describeTarget(command.plan()))) {
+        if (!describeTarget(rebound).equals(describeTarget(command.plan()))) {
             throw createSchemaChangeError();
         }
         return ShardPlan.ofWrite(catalog, usedParameters.renumberParameters(rebound));
@@ -162,7 +159,11 @@ public final class PreparedWrite implements ShardCall.Replanner {
 
     private WritePlan rebindPlan(Catalog catalog) {
         Command.Write rebound = rebinder.apply(catalog);
-        if (!describeInterface(rebound).equals(describeInterface(command))
+        // The statement may have read its table through a view.
+        boolean hasReadRows =
+                source != null || command.computedParameters().stream().anyMatch(Expressions::containsSubquery);
+        if ((hasReadRows && catalog.getTable(rebound.plan().tableId()).storageId() != table.storageId())
+                || !describeInterface(rebound).equals(describeInterface(command))
                 || !UsedParameters.findUsedParameters(rebound.plan(), usedParameters.parameterCount())
                         .equals(usedParameters)) {
             throw createSchemaChangeError();

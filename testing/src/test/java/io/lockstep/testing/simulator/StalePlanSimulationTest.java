@@ -82,6 +82,17 @@ class StalePlanSimulationTest {
     }
 
     @Test
+    void valueThatWasReadThroughAViewDoesNotSurviveATruncate() {
+        cluster.executeSql(1, "CREATE TABLE items (k int REFERENCES counters, id int, PRIMARY KEY (k, id))");
+        cluster.executeSql(1, "INSERT INTO items VALUES (1, 1)");
+        cluster.executeSql(1, "CREATE MATERIALIZED VIEW last_item AS SELECT max(id) AS id FROM items");
+
+        assertThat(executeAcrossDdl("TRUNCATE items", "INSERT INTO items VALUES (1, (SELECT id + 1 FROM last_item))")
+                        .sqlState())
+                .isEqualTo("40001");
+    }
+
+    @Test
     void writeThatLocksFirstReadsUnderTheNewSchema() {
         cluster.executeSql(1, "CREATE TABLE items (k int PRIMARY KEY REFERENCES counters, a int, b int)");
 
