@@ -21,6 +21,9 @@ Now the command converts between the text of the backup and stored rows (`CopyTr
 and earlier backups restore. A file with a row over 1 MiB loads alone; a retry after `53200` would not be safe, since a part of the file may be committed. With a
 node of the previous release, both commands send text.
 
+Several indexes over a value of many megabytes still exceed one transaction, so such a table gets its local indexes after its rows, as in the source. Doing so for every table was rejected: the
+first write under a shard key value then builds all its entries in one transaction, which fails for a large one. Finding those tables decompresses the files of tables with several local indexes twice.
+
 Reading the parsers showed one more loss: an array whose only element is a Unicode space was read as empty. Only ASCII white space is now ignored.
 
 The cost is CPU and memory in the client, which now formats and parses all values, and less concurrency for wide rows. It was not timed.

@@ -9,6 +9,7 @@ import io.lockstep.pgwire.copy.CopyTranscoder;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.storage.KeyCodec;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,11 +19,15 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Copies the data files of a backup into their tables. Thread-safe. */
 final class DataFileLoader {
     /** A node has the memory for one session that writes the largest rows, so a file with a wider row loads alone. */
     private static final int MAX_CONCURRENT_ROW_BYTES = 1 << 20;
+
+    /** Leaves room in a transaction for the row itself. */
+    private static final int MAX_INDEX_BYTES_PER_ROW = 20 << 20;
 
     private final Path directory;
     private final Catalog catalog;
@@ -60,6 +65,36 @@ final class DataFileLoader {
         } finally {
             lock.unlock();
         }
+    }
+
+    /** Returns whether a row of {@code dataFile} cannot be written with its index entries, which only a later index allows. */
+    boolean hasOversizedIndexEntries(DataFile dataFile) throws IOException {
+        Table table = requireNonNull(catalog.findTable(dataFile.table()));
+        int indexCount = table.localIndexes().size();
+        if (indexCount < 2) {
+            return false;
+        }
+        byte[] text = readText(dataFile);
+        for (int start = 0, end = 0; end < text.length; end++) {
+            if (text[end] == '\n') {
+                if (end - start > MAX_INDEX_BYTES_PER_ROW / indexCount
+                        && countIndexBytes(table, new CopyTranscoder(table).parseLine(text, start, end))
+                                > MAX_INDEX_BYTES_PER_ROW) {
+                    return true;
+                }
+                start = end + 1;
+            }
+        }
+        return false;
+    }
+
+    private static long countIndexBytes(Table table, @Nullable Object[] visibleValues) {
+        return table.localIndexes().stream()
+                .map(index -> index.getColumns().stream()
+                        .mapToInt(table.getVisibleColumns()::indexOf)
+                        .toArray())
+                .mapToLong(fields -> KeyCodec.encodeColumns(visibleValues, fields).length)
+                .sum();
     }
 
     private byte[] readText(DataFile dataFile) throws IOException {

@@ -17,7 +17,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
@@ -58,8 +60,14 @@ public final class RestoreCommand implements Callable<Integer> {
             checkArgument(
                     relationNames.isEmpty(), "restore needs an empty cluster, but this one has %s", relationNames);
             SchemaRestorer schema = new SchemaRestorer(database, catalog);
-            schema.restoreTables();
             DataFileLoader loader = new DataFileLoader(directory, catalog);
+            Set<String> unindexedTableNames = new HashSet<>();
+            for (DataFile dataFile : manifest.dataFiles()) {
+                if (loader.hasOversizedIndexEntries(dataFile)) {
+                    unindexedTableNames.add(dataFile.table());
+                }
+            }
+            schema.restoreTables(unindexedTableNames);
             try (RowProgress progress = new RowProgress("Restoring", manifest.countRows())) {
                 ParallelLoader.loadAll(
                         target.parseUrl(),

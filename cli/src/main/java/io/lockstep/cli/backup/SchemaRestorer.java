@@ -21,6 +21,7 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
@@ -41,8 +42,8 @@ final class SchemaRestorer {
         this.saved = saved;
     }
 
-    /** Creates the users, the sequences, and the tables without their checks and foreign keys. */
-    void restoreTables() throws SQLException {
+    /** Creates the users, the sequences, and the tables without their checks and foreign keys, and those in {@code unindexedTableNames} without local indexes. */
+    void restoreTables(Set<String> unindexedTableNames) throws SQLException {
         publishCatalog(createBaseCatalog(saved.tables().stream()
                 .map(table -> new Table(
                         table.id(),
@@ -54,11 +55,11 @@ final class SchemaRestorer {
                         table.primaryKey(),
                         List.of(),
                         List.of(),
-                        table.localIndexes()))
+                        unindexedTableNames.contains(table.name()) ? List.of() : table.localIndexes()))
                 .toList()));
     }
 
-    /** Adds the checks and foreign keys, and builds the views and maintained indexes. */
+    /** Completes the tables, and builds the views and maintained indexes. */
     void restoreDependents() throws SQLException {
         publishCatalog(getRestoredCatalog());
         if (tryBuild(ImmutableList.copyOf(Iterables.concat(saved.views(), saved.indexes()))) == null) {

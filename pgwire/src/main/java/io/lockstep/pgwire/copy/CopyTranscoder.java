@@ -42,8 +42,13 @@ public final class CopyTranscoder {
 
     /** Appends the packed form of the line at {@code lineStart} in {@code text}, and returns the start of the next line. */
     public int writePacked(byte[] text, int lineStart, ByteWriter output) {
-        decoder.lineNumber++;
         int lineEnd = decoder.findLineEnd(text, lineStart, text.length);
+        PackedCopyDecoder.writeRow(output, parseLine(text, lineStart, lineEnd));
+        return lineEnd + 1;
+    }
+
+    public @Nullable Object[] parseLine(byte[] text, int lineStart, int lineEnd) {
+        decoder.lineNumber++;
         @Nullable Object[] row = new Object[columns.size()];
         int start = lineStart;
         int index = 0;
@@ -59,7 +64,6 @@ public final class CopyTranscoder {
         if (index < row.length || start <= lineEnd) {
             throw decoder.createFormatError("the line does not have " + row.length + " fields");
         }
-        PackedCopyDecoder.writeRow(output, row);
-        return lineEnd + 1;
+        return row;
     }
 }

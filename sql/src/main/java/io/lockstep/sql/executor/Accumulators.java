@@ -6,6 +6,7 @@ import io.lockstep.sql.function.AggregateFunction;
 import io.lockstep.sql.function.ArithmeticOperators;
 import io.lockstep.sql.type.Interval;
 import io.lockstep.sql.type.Jsonb;
+import io.lockstep.sql.type.JsonbLimits;
 import io.lockstep.sql.type.Numerics;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
@@ -194,7 +195,7 @@ final class Accumulators {
             if (elements.isEmpty()) {
                 return null;
             }
-            return isJson ? Jsonb.formatArray(elements) : elements;
+            return isJson ? JsonbLimits.checkDepth(Jsonb.formatArray(elements)) : elements;
         }
     }
 }

@@ -71,6 +71,7 @@ public final class FunctionRegistry {
         FunctionDefinitions definitions = new FunctionDefinitions(FeatureVersion.CORRECTED_FUNCTIONS);
         NumericFunctions.define(definitions);
         RegexFunctions.define(definitions);
+        JsonFunctions.define(definitions);
         return definitions.build();
     }
 }

@@ -10,7 +10,9 @@ import com.google.common.primitives.Ints;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.type.Jsonb;
+import io.lockstep.sql.type.JsonbLimits;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TextFormat;
 import io.lockstep.sql.type.TypeKind;
@@ -35,9 +37,34 @@ final class JsonFunctions {
     private static final long UNITS_PER_COMPARISON = 50;
     private static final long UNITS_PER_CONVERSION = 1000;
 
-    private JsonFunctions() {}
+    /** Whether these are the implementations of {@link FeatureVersion#LIMITED_JSONB_RESULTS}. */
+    private final boolean limitsResults;
+
+    private JsonFunctions(int featureVersion) {
+        limitsResults = featureVersion >= FeatureVersion.LIMITED_JSONB_RESULTS;
+    }
 
     static void define(FunctionDefinitions functions) {
+        new JsonFunctions(functions.getFeatureVersion()).addOverloads(functions);
+    }
+
+    private JsonNode parse(String json) {
+        return limitsResults ? Jsonb.parseStored(json) : Jsonb.parse(json);
+    }
+
+    private String format(JsonNode node) {
+        if (limitsResults) {
+            JsonbLimits.checkTree(node);
+        }
+        return Jsonb.format(node);
+    }
+
+    private String formatArray(List<?> elements) {
+        String json = Jsonb.formatArray(elements);
+        return limitsResults ? JsonbLimits.checkDepth(json) : json;
+    }
+
+    private void addOverloads(FunctionDefinitions functions) {
         defineAccessor(functions, "->", "text", (JsonNode node, String key) -> node.path(key));
         defineAccessor(
                 functions,
@@ -46,10 +73,9 @@ final class JsonFunctions {
                 (JsonNode node, Long index) ->
                         getElement(node.isValueNode() ? wrapInArray(node) : node, index.intValue()));
         defineAccessor(functions, "#>", "text[]", JsonFunctions::followPath);
-        functions.addBinary("@>(jsonb, jsonb): bool", JsonFunctions::containsDocument);
+        functions.addBinary("@>(jsonb, jsonb): bool", this::containsDocument);
         functions.addBinary("<@(jsonb, jsonb): bool", (String part, String whole) -> containsDocument(whole, part));
-        functions.addBinary(
-                "? jsonb_exists(jsonb, text): bool", (String json, String key) -> hasKey(Jsonb.parse(json), key));
+        functions.addBinary("? jsonb_exists(jsonb, text): bool", (String json, String key) -> hasKey(parse(json), key));
         functions.addBinary(
                 "?|(jsonb, text[]): bool",
                 (String json, List<String> keys) -> testKeys(json, keys).contains(true));
@@ -58,30 +84,29 @@ final class JsonFunctions {
                 (String json, List<String> keys) -> !testKeys(json, keys).contains(false));
         functions.addBinary(
                 "||(jsonb, jsonb): jsonb",
-                (String left, String right) -> Jsonb.format(concatenateNodes(Jsonb.parse(left), Jsonb.parse(right))));
-        functions.addBinary(
-                "-(jsonb, text): jsonb", (String json, String key) -> Jsonb.format(removeKey(Jsonb.parse(json), key)));
-        functions.addUnary("jsonb_typeof(jsonb): text", (String json) -> getTypeName(Jsonb.parse(json)));
+                (String left, String right) -> format(concatenateNodes(parse(left), parse(right))));
+        functions.addBinary("-(jsonb, text): jsonb", (String json, String key) -> format(removeKey(parse(json), key)));
+        functions.addUnary("jsonb_typeof(jsonb): text", (String json) -> getTypeName(parse(json)));
         functions.addUnary("jsonb_array_length(jsonb): int4", (String json) ->
                 (long) parseContainer(json, "array").size());
         functions.addUnary(
                 "jsonb_array_elements(jsonb): jsonb[]",
                 (String json) -> parseContainer(json, "array")
                         .valueStream()
-                        .map(Jsonb::format)
+                        .map(this::format)
                         .toList());
         functions.addUnary(
                 "jsonb_array_elements_text(jsonb): text[]",
                 (String json) -> parseContainer(json, "array")
                         .valueStream()
-                        .map(JsonFunctions::convertToText)
+                        .map(this::convertToText)
                         .toList());
         functions.addUnary(
                 "jsonb_object_keys(jsonb): text[]",
                 (String json) ->
                         ImmutableList.copyOf(parseContainer(json, "object").fieldNames()));
-        functions.addUnary("jsonb_build_array(jsonb[]): jsonb", Jsonb::formatArray);
-        functions.addUnary("jsonb_build_object(jsonb[]): jsonb", JsonFunctions::buildObject);
+        functions.addUnary("jsonb_build_array(jsonb[]): jsonb", this::formatArray);
+        functions.addUnary("jsonb_build_object(jsonb[]): jsonb", this::buildObject);
         functions.addImmutable("jsonb_build_array(): jsonb", _ -> "[]");
         functions.addImmutable("jsonb_build_object(): jsonb", _ -> "{}");
         functions.addImmutable("jsonb_set(jsonb, text[], jsonb): jsonb", values -> setPath(values, true));
@@ -97,30 +122,30 @@ final class JsonFunctions {
     }
 
     /** Defines {@code symbol}, which returns jsonb, and its variant that returns text. */
-    private static <K> void defineAccessor(
+    private <K> void defineAccessor(
             FunctionDefinitions functions, String symbol, String keyType, BiFunction<JsonNode, K, JsonNode> accessor) {
         functions.addBinary(symbol + "(jsonb, " + keyType + "): jsonb", (String json, K key) -> {
-            JsonNode node = accessor.apply(Jsonb.parse(json), key);
-            return node.isMissingNode() ? null : Jsonb.format(node);
+            JsonNode node = accessor.apply(parse(json), key);
+            return node.isMissingNode() ? null : format(node);
         });
         functions.addBinary(
                 symbol + ">(jsonb, " + keyType + "): text",
-                (String json, K key) -> convertToText(accessor.apply(Jsonb.parse(json), key)));
+                (String json, K key) -> convertToText(accessor.apply(parse(json), key)));
     }
 
-    private static void defineConversion(FunctionDefinitions functions, String typeName, SqlType type) {
+    private void defineConversion(FunctionDefinitions functions, String typeName, SqlType type) {
         functions.addStrict(
                 "to_jsonb(" + typeName + "): jsonb",
                 type.kind() == TypeKind.TIMESTAMPTZ ? Volatility.STABLE : Volatility.IMMUTABLE,
                 (values, context) -> convertToJson(values[0], type, context.getTimeZone()));
     }
 
-    private static String convertToJson(@Nullable Object value, SqlType type, ZoneId zone) {
+    private String convertToJson(@Nullable Object value, SqlType type, ZoneId zone) {
         if (value == null || value instanceof Boolean) {
             return String.valueOf(value);
         }
         if (type.category() == 'A') {
-            return Jsonb.formatArray(
+            return formatArray(
                     Lists.transform((List<?>) value, element -> convertToJson(element, type.elementType(), zone)));
         }
         WorkMeter.chargeWork(UNITS_PER_CONVERSION);
@@ -132,22 +157,22 @@ final class JsonFunctions {
             return (String) TextFormat.parse(text, SqlType.of(TypeKind.JSONB), zone);
         }
         // JSON uses ISO 8601: a T before the time, and minutes in the offset.
-        return Jsonb.format(NODES.textNode(
+        return format(NODES.textNode(
                 type.category() == 'D'
                         ? text.replaceFirst(" (?=\\d)", "T").replaceFirst(":.*[+-]\\d\\d$", "$0:00")
                         : text));
     }
 
-    private static @Nullable String convertToText(JsonNode node) {
-        return node.isMissingNode() || node.isNull() ? null : node.isTextual() ? node.textValue() : Jsonb.format(node);
+    private @Nullable String convertToText(JsonNode node) {
+        return node.isMissingNode() || node.isNull() ? null : node.isTextual() ? node.textValue() : format(node);
     }
 
     static String getTypeName(JsonNode node) {
         return node.getNodeType().name().toLowerCase(Locale.ROOT);
     }
 
-    private static JsonNode parseContainer(String json, String expectedType) {
-        JsonNode node = Jsonb.parse(json);
+    private JsonNode parseContainer(String json, String expectedType) {
+        JsonNode node = parse(json);
         if (!getTypeName(node).equals(expectedType)) {
             throw createTypeError(node, expectedType);
         }
@@ -170,8 +195,9 @@ final class JsonFunctions {
         return node;
     }
 
-    private static boolean containsDocument(String whole, String part) {
-        JsonNode wholeNode = Jsonb.parse(whole);
+    private boolean containsDocument(String whole, String part) {
+        JsonNode wholeNode = parse(whole);
+        // The limit on its depth bounds the recursion.
         JsonNode partNode = Jsonb.parse(part);
         return containsNode(
                 wholeNode, wholeNode.isArray() && partNode.isValueNode() ? wrapInArray(partNode) : partNode);
@@ -213,8 +239,8 @@ final class JsonFunctions {
                 : ValueCosts.compareMetered(left.asText(), right.asText());
     }
 
-    private static List<Boolean> testKeys(String json, List<String> keys) {
-        JsonNode node = Jsonb.parse(json);
+    private List<Boolean> testKeys(String json, List<String> keys) {
+        JsonNode node = parse(json);
         ValueCosts.chargeSortedSet(node.size());
         Set<String> elements = wrapInArray(node)
                 .valueStream()
@@ -248,24 +274,24 @@ final class JsonFunctions {
         };
     }
 
-    private static String buildObject(List<?> arguments) {
+    private String buildObject(List<?> arguments) {
         if (arguments.size() % 2 != 0) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE, "jsonb_build_object needs an even number of arguments");
         }
         ObjectNode object = NODES.objectNode();
         for (int i = 0; i < arguments.size(); i += 2) {
-            JsonNode key = Jsonb.parse(Objects.toString(arguments.get(i)));
+            JsonNode key = parse(Objects.toString(arguments.get(i)));
             if (key.isNull() || key.isContainerNode()) {
                 throw createTypeError(key, "string, number or boolean as a key");
             }
-            object.set(convertToText(key), Jsonb.parse(Objects.toString(arguments.get(i + 1))));
+            object.set(convertToText(key), parse(Objects.toString(arguments.get(i + 1))));
         }
-        return Jsonb.format(object);
+        return format(object);
     }
 
-    private static String setPath(Object[] arguments, boolean createsMissing) {
-        JsonNode root = Jsonb.parse((String) arguments[0]);
+    private String setPath(Object[] arguments, boolean createsMissing) {
+        JsonNode root = parse((String) arguments[0]);
         List<?> path = (List<?>) arguments[1];
         if (root.isValueNode()) {
             throw createTypeError(root, "object or array");
@@ -274,10 +300,10 @@ final class JsonFunctions {
             throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "a path element is null");
         }
         if (!path.isEmpty() && (createsMissing || !followPath(root, path).isMissingNode())) {
-            setChild(followPath(root, path.subList(0, path.size() - 1)), (String) path.getLast(), Jsonb.parse((String)
+            setChild(followPath(root, path.subList(0, path.size() - 1)), (String) path.getLast(), parse((String)
                     arguments[2]));
         }
-        return Jsonb.format(root);
+        return format(root);
     }
 
     private static void setChild(JsonNode parent, String key, JsonNode value) {

@@ -19,17 +19,8 @@ import java.util.Objects;
 
 /** Parses JSON and prints jsonb's canonical text: keys without duplicates, ordered by length and then by bytes. */
 public final class Jsonb {
-    private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
-                    .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
-                    .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-                    .streamReadConstraints(StreamReadConstraints.builder()
-                            .maxStringLength(Values.MAX_TEXT_LENGTH)
-                            .maxNumberLength(Numerics.MAX_INTEGER_DIGITS)
-                            .build())
-                    .build())
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-            .build();
+    private static final JsonMapper MAPPER = createMapper(JsonbLimits.MAX_DEPTH, JsonbLimits.MAX_KEY_LENGTH);
+    private static final JsonMapper UNLIMITED_MAPPER = createMapper(Integer.MAX_VALUE, Integer.MAX_VALUE);
     private static final Comparator<String> KEY_ORDER =
             Comparator.<String>comparingInt(Utf8::encodedLength).thenComparing(Values::compareText);
 
@@ -38,11 +29,38 @@ public final class Jsonb {
 
     private Jsonb() {}
 
+    private static JsonMapper createMapper(int maxDepth, int maxKeyLength) {
+        return JsonMapper.builder(JsonFactory.builder()
+                        .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
+                        .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+                        .streamReadConstraints(StreamReadConstraints.builder()
+                                .maxNestingDepth(maxDepth)
+                                .maxNameLength(maxKeyLength)
+                                .maxStringLength(Values.MAX_TEXT_LENGTH)
+                                .maxNumberLength(Numerics.MAX_INTEGER_DIGITS)
+                                .build())
+                        .build())
+                .enable(
+                        DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS,
+                        DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+                .build();
+    }
+
     public static JsonNode parse(String text) {
+        return readTree(text, MAPPER);
+    }
+
+    /** Also reads the values beyond {@link JsonbLimits} that earlier releases stored. Check the tree before recursing over it. */
+    public static JsonNode parseStored(String text) {
+        return readTree(text, UNLIMITED_MAPPER);
+    }
+
+    private static JsonNode readTree(String text, JsonMapper mapper) {
         chargeDocument(text);
         String problem = "The input is empty.";
         try {
-            JsonNode node = MAPPER.readTree(text);
+            JsonNode node = mapper.readTree(text);
             if (!node.isMissingNode()) {
                 return node;
             }

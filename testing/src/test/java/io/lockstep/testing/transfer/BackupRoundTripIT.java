@@ -7,8 +7,12 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import io.lockstep.storage.RowCodec;
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.TestCluster;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -75,8 +79,8 @@ class BackupRoundTripIT {
                     .put(
                             "jsonb",
                             List.of(
-                                    "jsonb_build_object(repeat('k', 60000), 1)",
-                                    "jsonb_build_array((repeat('[', 1000) || repeat(']', 1000))::jsonb)",
+                                    "jsonb_build_object(repeat('k', 50000), 1)",
+                                    "jsonb_build_array((repeat('[', 999) || repeat(']', 999))::jsonb)",
                                     "'[1e131071, 1.0, \"\\n\\\\\"]'"))
                     .buildOrThrow();
 
@@ -147,6 +151,49 @@ class BackupRoundTripIT {
                 "INSERT INTO items VALUES (1, ARRAY[repeat('\\', 16000000)], NULL)",
                 "INSERT INTO items VALUES (2, NULL, '{a,b,c,d,e,f}')");
         assertRowsAreRestored();
+    }
+
+    @Test
+    void readsAndRestoresJsonbThatFunctionsNoLongerProduce() throws Exception {
+        source.execute("CREATE TABLE items (id int PRIMARY KEY, body jsonb)");
+        String deepest = "[".repeat(1000) + "]".repeat(1000);
+        for (String call : List.of(
+                "jsonb_build_object(repeat('k', 50001), 1)",
+                "jsonb_build_object('a', #)",
+                "jsonb_build_array(#)",
+                "to_jsonb(ARRAY[#])",
+                "jsonb_set('{}', '{a}', #)",
+                "jsonb_agg(#)")) {
+            assertThatThrownBy(() -> source.execute("SELECT " + call.replace("#", "'" + deepest + "'::jsonb")), call)
+                    .hasFieldOrPropertyWithValue("SQLState", "54000");
+        }
+        byte[] row = RowCodec.encode(new Object[] {
+            1L, "{\"kind\": \"click\", \"" + "k".repeat(60_000) + "\": " + "[".repeat(50_000) + "]".repeat(50_000) + "}"
+        });
+        try (Connection connection = source.connect(0)) {
+            connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn(
+                            "COPY items FROM STDIN (FORMAT packed)",
+                            new ByteArrayInputStream(Bytes.concat(Ints.toByteArray(row.length), row)));
+        }
+        assertRowsAreRestored();
+        assertThat(LatestRows.queryRow(target, "SELECT body->>'kind' FROM items WHERE body @> '{\"kind\": \"click\"}'"))
+                .isEqualTo("click");
+    }
+
+    @Test
+    void restoresARowWhoseIndexEntriesExceedOneTransaction() throws Exception {
+        source.execute(
+                "CREATE TABLE items (id int PRIMARY KEY, body text)",
+                "INSERT INTO items VALUES (1, repeat('x', 16000000))");
+        for (String order : List.of("ASC", "DESC", "ASC NULLS FIRST", "DESC NULLS LAST")) {
+            source.execute("CREATE INDEX ON items (id, body " + order + ")");
+        }
+        assertRowsAreRestored();
+        assertThat(LatestRows.queryRow(target, "SELECT count(*) FROM pg_indexes WHERE tablename = 'items'"))
+                .isEqualTo("5");
     }
 
     @Test
