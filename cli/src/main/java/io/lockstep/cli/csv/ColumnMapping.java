@@ -90,6 +90,14 @@ record ColumnMapping(Table table, List<Integer> columnByField) {
                         absent -> absent.defaultValue() != null && Expressions.isDeterministic(absent.defaultValue()));
     }
 
+    /** Returns whether a row of blank fields has a value, and one for each column that needs it. */
+    boolean acceptsBlankText() {
+        List<TableColumn> columns =
+                listColumns().stream().map(table.columns()::get).toList();
+        return columns.stream().anyMatch(column -> column.type().isString())
+                && columns.stream().allMatch(column -> column.type().isString() || !column.isNotNull());
+    }
+
     List<TableColumn> listAbsentColumns() {
         return table.getVisibleColumns().stream()
                 .filter(column -> !columnByField.contains(column))

@@ -3,8 +3,10 @@ package io.lockstep.cli.csv;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Strings;
+import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,9 +14,12 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -24,8 +29,12 @@ import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** A CSV file with its dialect and its header row. */
-record CsvFile(Path path, Charset charset, CSVFormat format, Row header) {
+/**
+ * A CSV file with its dialect and its header row.
+ *
+ * @param keepsQuotedBlankRows whether a blank row with a quoted field is data
+ */
+record CsvFile(Path path, Charset charset, CSVFormat format, Row header, boolean keepsQuotedBlankRows) {
     private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
     private static final int MAX_HEADER_ROW = 50;
 
@@ -33,6 +42,10 @@ record CsvFile(Path path, Charset charset, CSVFormat format, Row header) {
     record Row(long lineNumber, @Nullable String[] fields) {
         boolean isBlank() {
             return Arrays.stream(fields).allMatch(Row::isBlankField);
+        }
+
+        boolean hasText() {
+            return Arrays.stream(fields).anyMatch(Objects::nonNull);
         }
 
         static boolean isBlankField(@Nullable String field) {
@@ -69,7 +82,7 @@ record CsvFile(Path path, Charset charset, CSVFormat format, Row header) {
                 path,
                 MAX_HEADER_ROW,
                 columnNames);
-        return new CsvFile(path, charset, best.format(), new Row(0, columnNames.toArray(String[]::new)));
+        return new CsvFile(path, charset, best.format(), new Row(0, columnNames.toArray(String[]::new)), false);
     }
 
     /** Returns the file with each of its first rows as the header, under each delimiter. */
@@ -89,7 +102,7 @@ record CsvFile(Path path, Charset charset, CSVFormat format, Row header) {
                     CSVFormat rowFormat = format.builder()
                             .setIgnoreSurroundingSpaces(isPadded(row))
                             .get();
-                    candidates.add(new CsvFile(path, charset, rowFormat, row));
+                    candidates.add(new CsvFile(path, charset, rowFormat, row, false));
                 }
             }
         }
@@ -104,13 +117,41 @@ record CsvFile(Path path, Charset charset, CSVFormat format, Row header) {
 
     /** As in COPY, only a field that has this text and no quotes is then null. */
     CsvFile withNullMarker(String marker) {
-        return new CsvFile(path, charset, format.builder().setNullString(marker).get(), header);
+        return new CsvFile(path, charset, format.builder().setNullString(marker).get(), header, keepsQuotedBlankRows);
+    }
+
+    /** Where blank text is no valid row, {@code "",""} is the empty row of a program that quotes every field. */
+    CsvFile withMapping(ColumnMapping mapping) {
+        return new CsvFile(path, charset, format, header, mapping.acceptsBlankText());
     }
 
     /** Streams the non-blank rows below the header. Close the stream. */
     Stream<Row> readDataRows() throws IOException {
+        Supplier<Set<Long>> quotedBlankLines = Suppliers.memoize(this::findQuotedBlankLines);
         return readAllRows(path, charset, format)
-                .filter(row -> row.lineNumber() > header.lineNumber() && (!row.isBlank() || hasNullMarker(row)));
+                .filter(row -> row.lineNumber() > header.lineNumber()
+                        && (!row.isBlank()
+                                || hasNullMarker(row)
+                                || (keepsQuotedBlankRows
+                                        && row.hasText()
+                                        && quotedBlankLines.get().contains(row.lineNumber()))));
+    }
+
+    /** The parser does not report quotes, but without surrounding spaces only a quoted blank field differs from null. */
+    private Set<Long> findQuotedBlankLines() {
+        CSVFormat trimmingFormat = format.builder()
+                .setIgnoreSurroundingSpaces(true)
+                .setNullString(null)
+                .setTrailingData(true)
+                .setLenientEof(true)
+                .get();
+        try (Stream<Row> rows = readAllRows(path, charset, trimmingFormat)) {
+            return rows.filter(row -> row.isBlank() && row.hasText())
+                    .map(Row::lineNumber)
+                    .collect(Collectors.toSet());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private boolean hasNullMarker(Row row) {

@@ -97,6 +97,7 @@ public final class ImportCommand implements Callable<Integer> {
             CsvFile file =
                     nullMarker == null ? inspectFile(table) : inspectFile(table).withNullMarker(nullMarker);
             ColumnMapping mapping = ColumnMapping.match(table, file.header(), ignoresExtraColumns);
+            file = file.withMapping(mapping);
             checkArgument(
                     !skipsExistingRows || mapping.determinesPrimaryKey(),
                     "--skip-existing needs the primary key %s in the file, because a generated key identifies no existing row",

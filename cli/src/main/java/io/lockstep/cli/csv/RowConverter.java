@@ -187,7 +187,9 @@ final class RowConverter {
         boolean mayBeMarker = !isNullMarkerDeclared && COMMON_NULL_MARKERS.contains(text);
         if (mayBeMarker) {
             checkUnambiguous(
-                    !(type.isString() || type.is(TypeKind.BYTEA) || (type.is(TypeKind.JSONB) && text.equals("null"))),
+                    !(type.isString()
+                            || type.is(TypeKind.BYTEA)
+                            || ((type.is(TypeKind.JSONB) || type.is(TypeKind.JSON)) && text.equals("null"))),
                     text,
                     "pass --null '" + text + "' if it stands for NULL, or --null '' if it is a value");
         }

@@ -130,6 +130,25 @@ class CsvReadingTest {
     }
 
     @Test
+    void quotedBlankRowIsDataWhereItIsValid() throws IOException {
+        Table table = Table.of(
+                1,
+                "items",
+                List.of(TableColumn.of("id", SqlType.TEXT, true), TableColumn.of("name", SqlType.TEXT, false)),
+                List.of(0));
+        CsvFile file = writeFile("id,name\n1,a\n\"  \",\" \"\n , \n,\n\"\",\"\"\n");
+        assertThat(readRows(table, file, null))
+                .map(Arrays::asList)
+                .containsExactly(List.of("1", "a"), List.of("  ", " "), List.of("", ""));
+        assertThat(readRows(file)).containsExactly("[1, a, null, null]");
+    }
+
+    @Test
+    void nullInAJsonColumnMustBeDeclared() {
+        assertThatThrownBy(() -> readValues(SqlType.JSON, "", "null")).hasMessageContaining("--null 'null'");
+    }
+
+    @Test
     void refusesAmbiguousValues() {
         assertThatThrownBy(() -> readRows(HEADER + "1,a,\"1,234\",\n2,b,,01/02/2024\n1E+15,c,,"))
                 .hasMessageContainingAll("--decimal-mark", "--date-order", "rounded by a spreadsheet");
@@ -228,6 +247,7 @@ class CsvReadingTest {
     private static List<Object[]> readRows(Table table, CsvFile file, RegionalFormat.@Nullable DateOrder dateOrder)
             throws IOException {
         ColumnMapping mapping = ColumnMapping.match(table, file.header(), false);
+        file = file.withMapping(mapping);
         RowConverter converter = new RowConverter(
                 file, mapping, new RegionalFormat(null, dateOrder, file.format().getDelimiterString()), ZoneOffset.UTC);
         new FileValidator(file, mapping, converter).validate(() -> {});
