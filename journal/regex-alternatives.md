@@ -17,7 +17,8 @@ does not have. Both are new implementations under feature version 2, so the upgr
 
 ## Cost
 
-Alternatives no longer share prefixes, so long lists of them match more slowly. This was not measured.
+Alternatives no longer share prefixes, so a list of 1,600 codes matched about 10 times more slowly in one measurement.
+A pattern of 9,900 empty alternatives now gets `54001`. A release of RE2/J with the correction would remove both costs.
 
 ## Test
 
