@@ -12,11 +12,14 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ControllerClient;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.Dataflow.State;
+import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plans;
@@ -25,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SchemaChangeTest {
@@ -121,6 +125,38 @@ class SchemaChangeTest {
     }
 
     @Test
+    void rollbackRestoresATableWhoseViewCannotBeBuilt() {
+        View failing = cluster.createView("failing", Plans.scanTable(table));
+        View healthy = cluster.createView("healthy", Plans.scanTable(table));
+        CatalogChange rollback = dropProvisionally(failing.id(), healthy.id(), table.id());
+        cluster.injectedFailure = new SqlError(SqlState.PROGRAM_LIMIT_EXCEEDED, "a row is too large");
+        cluster.hasFailed = dataflow -> dataflow.indexId() == failing.id();
+
+        cluster.awaitValue(cluster.startChange(rollback));
+
+        assertThat(getCurrentTable().storageId()).isEqualTo(table.storageId());
+        assertThat(getOnlyDataflow(State.ACTIVE).indexId()).isEqualTo(healthy.id());
+        cluster.hasFailed = _ -> false;
+        cluster.runUntil(() -> cluster.listDataflows(State.ACTIVE).size() == 2);
+    }
+
+    @Test
+    void rollbackRestoresATableBeforeItsSlowViewIsBuilt() {
+        View view = cluster.createView("v", Plans.scanTable(table));
+        CatalogChange rollback = dropProvisionally(view.id(), table.id());
+        cluster.isScanning = _ -> true;
+
+        Result<Long> result = cluster.startChange(rollback);
+
+        cluster.runUntil(() -> cluster.getMetadata().catalog().findTable(table.id()) != null);
+        cluster.crashNode(cluster.getLeaderId());
+        assertThat(result.isDone()).isFalse();
+        cluster.isScanning = _ -> false;
+        cluster.awaitValue(result);
+        assertThat(getOnlyDataflow(State.ACTIVE).indexId()).isEqualTo(view.id());
+    }
+
+    @Test
     void buildFailsWhenItsTableIsDropped() {
         Result<Long> creation = startStalledBuild();
         cluster.awaitValue(cluster.startChange(new CatalogChange.Drop(table.id())));
@@ -183,6 +219,24 @@ class SchemaChangeTest {
         return cluster.<Boolean>awaitValue(cluster.startCall(nodeId, client -> client.tryLock(1, "key", shared)));
     }
 
+    /** Returns the change that restores the relations. */
+    private CatalogChange dropProvisionally(int... ids) {
+        TableLock lock = new TableLock(
+                new UUID(0, 1),
+                3,
+                cluster.getMember(3).view().incarnation(),
+                List.of(),
+                null,
+                List.of(),
+                List.of(),
+                List.of());
+        CatalogChange drops = new CatalogChange.Batch(IntStream.of(ids)
+                .<CatalogChange>mapToObj(CatalogChange.Drop::new)
+                .toList());
+        cluster.awaitValue(cluster.startChange(new CatalogChange.Provisional(lock, true, drops)));
+        return new CatalogChange.RevertProvisional(lock.ownerId());
+    }
+
     private Result<Long> startStalledBuild() {
         cluster.isScanning = _ -> true;
         Result<Long> creation = cluster.startChange(ControllerCluster.defineView("v", Plans.scanTable(table)));
@@ -199,8 +253,8 @@ class SchemaChangeTest {
         CatalogChange change = defineCheck(name);
         cluster.awaitValue(cluster.<Long>startCall(
                 3,
-                client ->
-                        client.changeCatalogTentatively(changeId, change, null).effectiveCut()));
+                client -> client.changeCatalogTentatively(changeId, change, null, ChangePreconditions.NONE)
+                        .effectiveCut()));
         return changeId;
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.Service;
 import io.lockstep.runtime.work.TaskOwner;
+import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,7 @@ class StuckCommandTest {
 
         cluster.getMember(0)
                 .client()
-                .changeCatalogTentatively(requestId, change, null)
+                .changeCatalogTentatively(requestId, change, null, ChangePreconditions.NONE)
                 .effectiveCut()
                 .addCallback((_, failure) -> failures.add(failure));
         cluster.runUntil(() -> !failures.isEmpty());

@@ -46,15 +46,15 @@ final class CommandExecutor {
     }
 
     void execute(int nodeId, UUID requestId, ControllerCommand command) {
-        if (draft.ledger().find(Outcome.class, requestId) != null
-                || draft.ledger().find(LedgerRecord.Build.class, requestId) != null) {
+        if (draft.history().isRecorded(requestId) || draft.history().isEvicted(requestId)) {
             return;
         }
+        draft.history().registerClient(nodeId, requestId);
         try {
             switch (command) {
                 case ControllerCommand.ChangeCatalog request -> {
                     checkPredictedIds(request.expectedNextId());
-                    builds.startChange(requestId, request.change());
+                    builds.startChange(requestId, request.change(), request.preconditions());
                 }
                 case ControllerCommand.ChangeCatalogTentatively request -> {
                     checkPredictedIds(request.expectedNextId());
@@ -109,6 +109,9 @@ final class CommandExecutor {
                         draft.metadata().catalog().getSequence(sequenceId).id(), callCount));
             case ControllerCommand.Unlock(long sessionId, String key, boolean shared) ->
                 draft.remove(new AdvisoryLock(sessions.identifySession(nodeId, sessionId), key, shared));
+            case ControllerCommand.CloseChangeFeed(long sessionId, long dataflowId)
+            when dataflowId == ControllerCommand.CloseChangeFeed.ALL_FEEDS ->
+                sessions.closeChangeFeeds(sessions.identifySession(nodeId, sessionId));
             case ControllerCommand.CloseChangeFeed(long sessionId, long dataflowId) ->
                 sessions.closeChangeFeed(
                         new LedgerRecord.ChangeFeed(dataflowId, sessions.identifySession(nodeId, sessionId)));

@@ -37,7 +37,11 @@ final class CommandResponses {
 
     private boolean tryRespond(Waiter waiter) {
         Outcome outcome = draft.ledger().find(Outcome.class, waiter.requestId());
-        Message response = outcome == null ? null : findResponse(outcome);
+        Message response = outcome != null
+                ? findResponse(outcome)
+                : draft.history().isEvicted(waiter.requestId())
+                        ? new ControllerMessage.Failed(ControllerMessage.OUTCOME_EVICTED)
+                        : null;
         if (response != null) {
             draft.runAfterCommit(() -> waiter.responder().accept(response));
             return true;

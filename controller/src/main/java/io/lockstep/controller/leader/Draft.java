@@ -21,8 +21,6 @@ import java.util.function.Consumer;
  * entry. Nothing read from here may leave the node before {@link #runAfterCommit} allows it.
  */
 public final class Draft {
-    private static final int MAX_OUTCOMES = 16_384;
-
     /** On a slow disk, further cuts would only queue behind these and then arrive together. */
     private static final int MAX_UNCOMMITTED_ENTRIES = 2;
 
@@ -32,6 +30,7 @@ public final class Draft {
     private final Ledger ledger;
     private final CutSequencer cuts;
     private final MetadataEditor metadata;
+    private final CommandHistory history = new CommandHistory(this);
     private final Deque<List<Runnable>> callbacksByUncommittedEntry = new ArrayDeque<>();
     private final List<Ledger.Change> ledgerChanges = new ArrayList<>();
     private final List<Runnable> callbacks = new ArrayList<>();
@@ -75,8 +74,11 @@ public final class Draft {
     }
 
     public void recordOutcome(LedgerRecord.Outcome outcome) {
-        put(outcome);
-        ledger.listExcess(LedgerRecord.Outcome.class, MAX_OUTCOMES).forEach(this::remove);
+        history.recordOutcome(outcome);
+    }
+
+    public CommandHistory history() {
+        return history;
     }
 
     /** Reserves {@code count} values of a counter, none below {@code minimum}, and returns the first. */

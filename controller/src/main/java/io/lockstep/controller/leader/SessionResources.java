@@ -60,6 +60,12 @@ final class SessionResources {
         }
     }
 
+    void closeChangeFeeds(Session owner) {
+        draft.ledger().list(ChangeFeed.class).stream()
+                .filter(feed -> feed.owner().equals(owner))
+                .forEach(this::closeChangeFeed);
+    }
+
     void releaseOrphans() {
         for (AdvisoryLock lock : draft.ledger().list(AdvisoryLock.class)) {
             if (isOrphaned(lock.owner())) {

@@ -10,6 +10,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogUndo;
+import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.catalog.TableLock;
 import java.util.Set;
 import java.util.UUID;
@@ -42,8 +43,10 @@ final class TentativeChanges {
                 sessions.identifySession(nodeId, 0),
                 before.retainRelations(changedIds),
                 after.retainRelations(changedIds));
-        builds.startChange(changeId, request.change());
-        draft.put(change);
+        builds.startChange(changeId, request.change(), request.preconditions());
+        if (!hasFailed(changeId)) {
+            draft.put(change);
+        }
     }
 
     void confirmChange(UUID changeId) {
@@ -58,9 +61,8 @@ final class TentativeChanges {
 
     /** Starts the reversal, and leaves its outcome under {@code requestId}. */
     void revertChange(UUID requestId, UUID changeId) {
-        Outcome outcome = draft.ledger().find(Outcome.class, changeId);
-        boolean hasTakenEffect = draft.ledger().find(LedgerRecord.Build.class, changeId) == null
-                && (outcome == null || outcome.error() == null);
+        boolean hasTakenEffect =
+                draft.ledger().find(LedgerRecord.Build.class, changeId) == null && !hasFailed(changeId);
         TentativeChange change = draft.ledger().find(TentativeChange.class, changeId);
         boolean isComplete = true;
         if (change != null && hasTakenEffect) {
@@ -110,12 +112,20 @@ final class TentativeChanges {
         }
     }
 
-    /** Returns false if it removes only the constraints, because the rest is irreversible or others have built on it. */
+    private boolean hasFailed(UUID changeId) {
+        Outcome outcome = draft.ledger().find(Outcome.class, changeId);
+        return outcome != null && outcome.error() != null;
+    }
+
+    /** Returns false if it removes only the constraints, because the rest is irreversible or others may have used it. */
     private boolean startUndo(UUID requestId, TentativeChange change) {
         Catalog current = draft.metadata().catalog();
         if (CatalogUndo.isReversible(change.before(), change.after())) {
             try {
-                builds.startChange(requestId, CatalogUndo.createUndo(change.before(), change.after(), current));
+                builds.startChange(
+                        requestId,
+                        CatalogUndo.createUndo(change.before(), change.after(), current),
+                        ChangePreconditions.requireLock(change.findLockOwnerId()));
                 return true;
             } catch (SqlException e) {
                 LOG.info("Cannot undo schema change {}: {}", change.key(), e.getMessage());

@@ -5,6 +5,7 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.UndoValidator;
 import java.util.List;
@@ -29,11 +30,19 @@ public sealed interface LedgerRecord {
             @Nullable Long shardCatalogVersion) implements LedgerRecord {}
 
     /**
+     * A sender of commands, in one process of a node. The two halves of its request ids are {@code key} and a rising sequence number.
+     *
+     * @param maxEvictedSequence the highest sequence number whose {@link Outcome} has been evicted
+     */
+    record CommandClient(Long key, int nodeId, long incarnation, long maxEvictedSequence) implements LedgerRecord {}
+
+    /**
      * A schema change or rebuild that waits for its hidden dataflows.
      *
      * @param key the request id
      * @param firstObjectId the first of the catalog ids reserved for {@code change}
      * @param rebuiltIndexIds indexes to rebuild even though their definition is unchanged
+     * @param preconditions what must hold until {@code change} takes effect
      */
     record Build(
             UUID key,
@@ -41,12 +50,16 @@ public sealed interface LedgerRecord {
             int firstObjectId,
             List<Integer> rebuiltIndexIds,
             List<Long> dataflowIds,
-            int restartCount)
+            int restartCount,
+            @Nullable ChangePreconditions preconditions)
             implements LedgerRecord {
         /** Applies the change with its reserved ids, so that its objects keep them however often it is planned. */
         public Catalog applyTo(Catalog catalog) {
             if (change == null) {
                 return catalog.withVersion(catalog.version() + 1);
+            }
+            if (preconditions != null) {
+                preconditions.checkCatalog(catalog);
             }
             Catalog changed =
                     catalog.reserveIds(firstObjectId - catalog.nextId()).apply(change);
@@ -54,8 +67,17 @@ public sealed interface LedgerRecord {
             return changed.reserveIds(Math.max(0, catalog.nextId() - changed.nextId()));
         }
 
+        /** Returns whether the change takes back an earlier one. */
+        public boolean isRollback() {
+            return change instanceof CatalogChange.RevertProvisional || change instanceof CatalogChange.Undo;
+        }
+
+        public Build withPreconditions(ChangePreconditions newPreconditions) {
+            return new Build(key, change, firstObjectId, rebuiltIndexIds, dataflowIds, restartCount, newPreconditions);
+        }
+
         public Build withDataflows(List<Long> ids, int newRestartCount) {
-            return new Build(key, change, firstObjectId, rebuiltIndexIds, ids, newRestartCount);
+            return new Build(key, change, firstObjectId, rebuiltIndexIds, ids, newRestartCount, preconditions);
         }
     }
 
@@ -64,6 +86,13 @@ public sealed interface LedgerRecord {
      * need to hold only the relations that it changes.
      */
     record TentativeChange(UUID key, Session owner, Catalog before, Catalog after) implements LedgerRecord {
+        /** Returns the owner of the table lock that the change has taken, if it has taken one. */
+        public @Nullable UUID findLockOwnerId() {
+            return after.tableLocks().size() > before.tableLocks().size()
+                    ? after.tableLocks().getLast().ownerId()
+                    : null;
+        }
+
         public boolean altersTable(int tableId) {
             Table original = before.findTable(tableId);
             Table changed = after.findTable(tableId);

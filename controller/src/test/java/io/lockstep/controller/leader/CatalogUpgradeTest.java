@@ -75,7 +75,8 @@ class CatalogUpgradeTest {
                 viewId,
                 List.of(),
                 List.of(),
-                0);
+                0,
+                null);
         catalog = catalog.reserveIds(1);
 
         ControllerState upgraded = upgrade(List.of(build));
@@ -93,7 +94,7 @@ class CatalogUpgradeTest {
                 .withDefault(createCall.apply("~(text,text)#2"), TableColumn.Identity.NONE);
         catalog = catalog.apply(
                 new CatalogChange.CreateTable(Table.of(0, "dropped", List.of(column), List.of(0)), List.of()));
-        TableLock lock = new TableLock(new UUID(0, 1), 0, 0, List.of(), null, List.of(), List.of());
+        TableLock lock = new TableLock(new UUID(0, 1), 0, 0, List.of(), null, List.of(), List.of(), List.of());
         catalog = catalog.apply(new CatalogChange.Provisional(lock, true, bindChange("DROP TABLE dropped")));
 
         Catalog restored =

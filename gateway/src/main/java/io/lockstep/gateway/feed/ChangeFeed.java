@@ -41,6 +41,10 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
     private static final long NO_CUT = -1;
     private static final long NO_DATAFLOW = -1;
     private static final String SNAPSHOT_HINT = "Subscribe without AFTER to get a new snapshot.";
+    private static final SqlError RELATION_CHANGED = new SqlError(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the subscribed relation was altered, truncated or dropped")
+            .withHint(SNAPSHOT_HINT);
 
     private record PageRequest(Consumer<RowPage> onPage, Consumer<SqlError> onError) {}
 
@@ -259,10 +263,7 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
         Catalog catalog = metadata.catalog();
         if (catalog.version() != checkedCatalogVersion
                 && !version.matches(RelationVersion.find(catalog, command.relationId()))) {
-            throw new SqlException(
-                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            "the subscribed relation was altered, truncated or dropped")
-                    .withHint(SNAPSHOT_HINT);
+            throw new SqlException(RELATION_CHANGED);
         }
         checkedCatalogVersion = catalog.version();
         Dataflow dataflow = metadata.dataflows().get(dataflowId);
@@ -280,6 +281,10 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
         if (command.afterCut() != null && definition.startCut().catalogVersion() != catalog.version()) {
             throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "the schema has changed since cut " + command.afterCut())
                     .withHint(SNAPSHOT_HINT);
+        }
+        if (!version.readsSameStorage(definition.plan())) {
+            // The controller has started the feed during a refill that has been rolled back since.
+            throw new SqlException(RELATION_CHANGED);
         }
         StreamId streamId = StreamId.ofViewPartition(dataflowId, 0, definition.projectorPartitions());
         Supplier<List<Integer>> producers =

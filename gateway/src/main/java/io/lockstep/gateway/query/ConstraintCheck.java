@@ -9,6 +9,7 @@ import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.plan.Command;
@@ -28,12 +29,8 @@ public final class ConstraintCheck {
     public static LoopFuture<Void> checkRows(Session session, Command.RowCheck check, boolean readsOwnWrites) {
         Catalog catalog = session.lane().cluster().metadata().catalog();
         Plan plan = check.violations();
-        // A table that is new or truncated in unpublished DDL has no rows yet. Concurrent DDL may have taken its ids.
-        Catalog base = session.schema().hasUnpublishedChanges()
-                ? session.schema().getChanges().getBaseCatalog()
-                : catalog;
         List<Table> storedTables = LockedRows.listScannedTables(plan).stream()
-                .filter(table -> hasStorage(base, table) && hasStorage(catalog, table))
+                .filter(table -> hasStoredRows(session, catalog, table))
                 .toList();
         return readOwnRows(session, catalog, readsOwnWrites ? storedTables : List.of())
                 .thenCompose(ownRows -> findViolations(session, plan, storedTables, ownRows))
@@ -46,6 +43,23 @@ public final class ConstraintCheck {
                         ? session.awaitCatalogAfter(catalog.version())
                                 .thenCompose(_ -> checkRows(session, check, readsOwnWrites))
                         : LoopFuture.failedFuture(failure));
+    }
+
+    /**
+     * Returns false if the transaction's own DDL has created, truncated or dropped {@code table}. Fails with 40001 if another
+     * session has replaced its rows in {@code published}.
+     */
+    private static boolean hasStoredRows(Session session, Catalog published, Table table) {
+        boolean hasPrivateCatalog = session.schema().hasUnpublishedChanges();
+        // Concurrent DDL may have taken the ids of a table that is new or truncated in unpublished DDL.
+        if (hasPrivateCatalog && !hasStorage(session.schema().getChanges().getBaseCatalog(), table)) {
+            return false;
+        }
+        if (!hasStorage(published, table)
+                && (!hasPrivateCatalog || hasStorage(session.transaction().getCatalog(), table))) {
+            throw ChangePreconditions.createStaleBindingError(table);
+        }
+        return hasStorage(published, table);
     }
 
     private static boolean hasStorage(Catalog catalog, Table table) {

@@ -83,6 +83,10 @@ final class SideEffectFunctions {
     private static LoopFuture<Long> advanceSequence(Session session, Object[] arguments) {
         session.checkAccess(Privilege.WRITE, "nextval()");
         Sequence sequence = getSequence(session, arguments);
+        return publishSequence(session, sequence).thenCompose(_ -> takeNextValue(session, sequence));
+    }
+
+    private static LoopFuture<Long> takeNextValue(Session session, Sequence sequence) {
         SequenceCache cache = session.lane().resources().sequences();
         long nowNanos = session.lane().loop().nowNanos();
         long callCount = cache.takeCallCount(sequence.id(), nowNanos);
@@ -90,10 +94,8 @@ final class SideEffectFunctions {
             return LoopFuture.completedFuture(recordValue(session, sequence, sequence.getValue(callCount)));
         }
         int rangeSize = cache.chooseRangeSize(sequence.id());
-        return publishSequence(session, sequence)
-                .thenCompose(_ -> session.cancellation()
-                        .startOperation(
-                                () -> session.lane().controller().allocateSequenceRange(sequence.id(), rangeSize)))
+        return session.cancellation()
+                .startOperation(() -> session.lane().controller().allocateSequenceRange(sequence.id(), rangeSize))
                 .thenApply(first -> {
                     cache.addRange(sequence.id(), first, rangeSize, nowNanos);
                     return recordValue(session, sequence, sequence.getValue(first));
@@ -139,9 +141,10 @@ final class SideEffectFunctions {
 
     /** Publishes {@code sequence} if the current transaction block has created it. */
     private static LoopFuture<Void> publishSequence(Session session, Sequence sequence) {
-        boolean isUnpublished = session.schema().hasUnpublishedChanges()
-                && session.lane().cluster().metadata().catalog().findSequence(sequence.id()) == null;
-        return isUnpublished ? session.schema().getChanges().publishEarly() : LoopFuture.DONE;
+        session.schema().checkNotRenamed(sequence.id());
+        return session.schema().isUnpublished(sequence.id())
+                ? session.schema().getChanges().publishEarly()
+                : LoopFuture.DONE;
     }
 
     private static Sequence getSequence(Session session, Object[] arguments) {

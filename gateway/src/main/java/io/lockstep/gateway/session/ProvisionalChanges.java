@@ -9,6 +9,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.UndoRecord;
@@ -37,6 +38,10 @@ public final class ProvisionalChanges {
         this.tableLocks = tableLocks;
     }
 
+    public boolean isInDoubt() {
+        return isInDoubt;
+    }
+
     public boolean isActive() {
         return lock != null;
     }
@@ -46,15 +51,25 @@ public final class ProvisionalChanges {
      *
      * @param verification runs once the change is in effect; if it fails, the transaction cannot commit
      */
-    LoopFuture<Void> publish(CatalogChange change, @Nullable Catalog base, Supplier<LoopFuture<Void>> verification) {
+    LoopFuture<Void> publish(
+            CatalogChange change,
+            @Nullable Catalog base,
+            ChangePreconditions preconditions,
+            Supplier<LoopFuture<Void>> verification) {
         checkInEffect(session.lane().cluster().metadata().catalog());
-        lock = tableLocks.createLock(List.of(), List.of(), List.of());
+        lock = tableLocks.createLock(List.of(), List.of(), List.of(), List.of());
         isInDoubt = true;
         return SchemaPublisher.publish(
-                        session, new CatalogChange.Provisional(lock, !hasPublished, change), base, List.of())
+                        session,
+                        new CatalogChange.Provisional(lock, !hasPublished, change),
+                        base,
+                        preconditions,
+                        List.of())
                 .whenComplete((_, failure) -> {
                     hasPublished |= failure == null;
-                    if (failure != null && Futures.isError(failure, TableLock.CONFLICT)) {
+                    if (failure != null
+                            && (Futures.isError(failure, TableLock.CONFLICT)
+                                    || ChangePreconditions.isStaleBinding(failure))) {
                         isInDoubt = false;
                         lock = hasPublished ? lock : null;
                     }
@@ -98,7 +113,7 @@ public final class ProvisionalChanges {
         // Other sessions read from the cut of the confirmation on, so that cut must have the new rows.
         return session.token()
                 .awaitVisibility()
-                .thenCompose(_ -> SchemaPublisher.publish(session, confirmation, null, List.of()))
+                .thenCompose(_ -> SchemaPublisher.publish(session, confirmation, ChangePreconditions.NONE))
                 .thenRun(this::reset);
     }
 
@@ -111,7 +126,7 @@ public final class ProvisionalChanges {
         reset();
         session.cancellation().reset();
         return session.cancellation()
-                .runUninterruptibly(() -> SchemaPublisher.publish(session, reversal, null, List.of()))
+                .runUninterruptibly(() -> SchemaPublisher.publish(session, reversal, ChangePreconditions.NONE))
                 .exceptionally(failure -> {
                     session.sendWarning(
                             SqlState.WARNING,

@@ -11,11 +11,14 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogUndo;
+import io.lockstep.sql.catalog.ChangePreconditions;
+import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.TableLock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -96,7 +99,7 @@ public final class SchemaChanges {
         }
         // The controller compensates for a change that fails its own checks.
         return isCompensable()
-                ? publishWith(List.of(tableLocks.createCompensationLock(getBaseCatalog(), getLocalCatalog(), false)))
+                ? publishWith(List.of(tableLocks.createCompensationLock(getBaseCatalog(), getLocalCatalog())))
                 : publishProvisionally();
     }
 
@@ -106,8 +109,7 @@ public final class SchemaChanges {
         return SchemaPublisher.publish(
                         session,
                         tableLocks.createPlanLock(session.coordinator().rows().getUsedTableIds(), catalog),
-                        null,
-                        List.of())
+                        ChangePreconditions.requireLock(findLockOwnerId()))
                 .thenCompose(_ -> session.schema().adoptSchema(catalog, catalog));
     }
 
@@ -123,16 +125,20 @@ public final class SchemaChanges {
     LoopFuture<Void> publishProvisionally() {
         Catalog before = getBaseCatalog();
         Catalog after = getLocalCatalog();
-        CatalogChange change = createBatch(List.of());
+        boolean changesUsers = !before.users().equals(after.users());
+        // The lock covers no relation, but the compensation for the users is valid only while it lasts.
+        CatalogChange change =
+                createBatch(changesUsers ? List.of(tableLocks.createCompensationLock(after, after)) : List.of());
         boolean readsOwnWrites = changesUsedTable();
         Supplier<LoopFuture<Void>> rowCheck = () -> SchemaPublisher.checkRows(listValidations(), readsOwnWrites);
         return rowCheck.get()
-                .thenCompose(_ -> publish(() -> provisionalChanges.publish(change, findPredictionBase(), () -> {
-                    if (!before.users().equals(after.users())) {
-                        compensations.push(_ -> createUserUndo(before, after));
-                    }
-                    return session.schema().adoptSchema(before, after).thenCompose(_ -> rowCheck.get());
-                })));
+                .thenCompose(_ -> publish(() ->
+                        provisionalChanges.publish(change, findPredictionBase(), createPreconditions(), () -> {
+                            if (changesUsers) {
+                                compensations.push(_ -> createUserUndo(before, after));
+                            }
+                            return session.schema().adoptSchema(before, after).thenCompose(_ -> rowCheck.get());
+                        })));
     }
 
     private LoopFuture<Void> publishRevertibly() {
@@ -145,13 +151,13 @@ public final class SchemaChanges {
         }
         Catalog before = getBaseCatalog();
         Catalog after = getLocalCatalog();
-        return publishWith(List.of(tableLocks.createCompensationLock(before, after, true)))
+        return publishWith(List.of(tableLocks.createCompensationLock(before, after)))
                 .thenRun(() -> compensations.push(current -> CatalogUndo.createUndo(before, after, current)));
     }
 
     private LoopFuture<Void> publishWith(List<CatalogChange> lockChanges) {
-        return publish(() ->
-                SchemaPublisher.publish(session, createBatch(lockChanges), findPredictionBase(), listValidations()));
+        return publish(() -> SchemaPublisher.publish(
+                session, createBatch(lockChanges), findPredictionBase(), createPreconditions(), listValidations()));
     }
 
     /** Runs {@code attempt}. A block repeats it while it conflicts with a table lock; a statement is bound again instead. */
@@ -232,19 +238,15 @@ public final class SchemaChanges {
         steps.subList(stepCount, steps.size()).clear();
     }
 
+    /** Undoes the early publications, unless the controller has released their lock: others may have used them since. */
     LoopFuture<Void> rollBack() {
         if (compensations.isEmpty()) {
             return LoopFuture.DONE;
         }
         session.cancellation().reset();
         return session.cancellation()
-                .runUninterruptibly(() -> Futures.forEach(
-                        compensations,
-                        undo -> SchemaPublisher.publish(
-                                session,
-                                undo.apply(session.lane().cluster().metadata().catalog()),
-                                null,
-                                List.of())))
+                .runUninterruptibly(() -> SchemaPublisher.publish(
+                        session, createUndo(), ChangePreconditions.requireLock(findLockOwnerId())))
                 .exceptionally(failure -> {
                     session.sendWarning(
                             SqlState.WARNING,
@@ -252,6 +254,47 @@ public final class SchemaChanges {
                                     + Futures.toSqlError(failure).message());
                     return null;
                 });
+    }
+
+    /** Returns the preconditions of the unpublished changes. */
+    ChangePreconditions createPreconditions() {
+        return new ChangePreconditions(
+                ChangePreconditions.collectRelationNames(getBaseCatalog(), getLocalCatalog()),
+                findLockOwnerId(),
+                findAuthor());
+    }
+
+    /** Throws if the user has lost the privilege for the transaction's changes since running them. */
+    void checkPrivilege(Catalog catalog) {
+        ChangePreconditions.Author author = findAuthor();
+        if (author != null) {
+            author.checkPrivilege(catalog);
+        }
+    }
+
+    private ChangePreconditions.@Nullable Author findAuthor() {
+        boolean changesOnlyOwnPassword = !provisionalChanges.isActive()
+                && steps.stream()
+                        .allMatch(step -> step.change instanceof CatalogChange.AlterUser alter
+                                && alter.name().equals(session.user())
+                                && alter.privilege() == null);
+        return session.findAuthor(changesOnlyOwnPassword ? Privilege.READ : Privilege.ADMIN);
+    }
+
+    /** Returns the owner of the lock on which the compensations rely, if there are any. */
+    private @Nullable UUID findLockOwnerId() {
+        return compensations.isEmpty() ? null : tableLocks.ownerId();
+    }
+
+    /** Combines the compensations, so that all of them take effect or none. */
+    private CatalogChange createUndo() {
+        Catalog catalog = session.lane().cluster().metadata().catalog();
+        List<CatalogChange> changes = new ArrayList<>();
+        for (Function<Catalog, CatalogChange> compensation : compensations) {
+            changes.add(compensation.apply(catalog));
+            catalog = catalog.apply(changes.getLast());
+        }
+        return new CatalogChange.Undo(changes);
     }
 
     private CatalogChange createBatch(List<CatalogChange> lockChanges) {

@@ -9,9 +9,9 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.ChangePreconditions;
 import java.util.List;
 import java.util.UUID;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,18 +27,28 @@ public final class SchemaPublisher {
 
     private SchemaPublisher() {}
 
+    /** Publishes a {@code change} that predicts no ids and adds no constraints. */
+    static LoopFuture<Void> publish(Session session, CatalogChange change, ChangePreconditions preconditions) {
+        return publish(session, change, null, preconditions, List.of());
+    }
+
     /**
      * Publishes {@code change}.
      *
      * @param base the catalog from which {@code change} has predicted the ids of its new objects, if it has
      */
     public static LoopFuture<Void> publish(
-            Session session, CatalogChange change, @Nullable Catalog base, List<Validation> validations) {
+            Session session,
+            CatalogChange change,
+            @Nullable Catalog base,
+            ChangePreconditions preconditions,
+            List<Validation> validations) {
         ControllerClient controller = session.lane().controller();
         if (validations.isEmpty()) {
-            return session.changeSchema(() -> controller.changeCatalog(change, base));
+            return session.changeSchema(() -> controller.changeCatalog(change, base, preconditions));
         }
-        return checkRows(validations, false).thenCompose(_ -> publishTentatively(session, change, base, validations));
+        return checkRows(validations, false)
+                .thenCompose(_ -> publishTentatively(session, change, base, preconditions, validations));
     }
 
     static LoopFuture<Void> checkRows(List<Validation> validations, boolean readsOwnWrites) {
@@ -46,11 +56,14 @@ public final class SchemaPublisher {
     }
 
     private static LoopFuture<Void> publishTentatively(
-            Session session, CatalogChange change, @Nullable Catalog base, List<Validation> validations) {
+            Session session,
+            CatalogChange change,
+            @Nullable Catalog base,
+            ChangePreconditions preconditions,
+            List<Validation> validations) {
         ControllerClient controller = session.lane().controller();
-        RandomGenerator random = session.lane().loop().random();
-        UUID changeId = new UUID(random.nextLong(), random.nextLong());
-        return session.changeSchema(() -> controller.changeCatalogTentatively(changeId, change, base))
+        UUID changeId = controller.createRequestId();
+        return session.changeSchema(() -> controller.changeCatalogTentatively(changeId, change, base, preconditions))
                 .thenCompose(_ -> checkRows(validations, false))
                 .thenCompose(_ -> controller.confirmChange(changeId))
                 .exceptionallyCompose(failure -> revert(session, changeId, Futures.toSqlError(failure)));

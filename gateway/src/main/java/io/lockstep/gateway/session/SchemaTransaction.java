@@ -10,8 +10,11 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.CatalogUndo;
+import io.lockstep.sql.catalog.ChangePreconditions;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The DDL of a session's current transaction, with its table locks, as one participant of the commit. */
@@ -38,6 +41,21 @@ public final class SchemaTransaction implements SchemaParticipant {
 
     public boolean hasUnpublishedChanges() {
         return changes != null && changes.hasUnpublishedChanges();
+    }
+
+    /** Returns whether unpublished DDL has created {@code relationId}. That id is a prediction, and may be another session's. */
+    public boolean isUnpublished(int relationId) {
+        return hasUnpublishedChanges() && getChanges().getBaseCatalog().findRelation(relationId) == null;
+    }
+
+    /** Fails with 40001 if another session has renamed {@code relationId} since the block has taken its private catalog. */
+    public void checkNotRenamed(int relationId) {
+        CatalogObject bound =
+                hasUnpublishedChanges() ? getChanges().getBaseCatalog().findRelation(relationId) : null;
+        if (bound != null) {
+            new ChangePreconditions(Map.of(relationId, bound.name()), null, null)
+                    .checkCatalog(session.lane().cluster().metadata().catalog());
+        }
     }
 
     public SchemaChanges getChanges() {
@@ -89,8 +107,10 @@ public final class SchemaTransaction implements SchemaParticipant {
 
     @Override
     public LoopFuture<Void> prepare() {
-        provisionalChanges.checkInEffect(session.lane().cluster().metadata().catalog());
+        Catalog catalog = session.lane().cluster().metadata().catalog();
+        provisionalChanges.checkInEffect(catalog);
         SchemaChanges pending = getChanges();
+        pending.checkPrivilege(catalog);
         // Otherwise the rows go first, so that a node failure discards old rows only if their replacements
         // have committed.
         commitsBeforeRows =
@@ -166,7 +186,7 @@ public final class SchemaTransaction implements SchemaParticipant {
                 .flush()
                 .thenCompose(_ -> before.users().equals(after.users())
                         ? pending.publishProvisionally()
-                        : SchemaPublisher.publish(session, change, null, List.of())
+                        : SchemaPublisher.publish(session, change, pending.createPreconditions())
                                 .thenRun(coordinator::recordEarlySchemaCommit))
                 .thenCompose(_ -> coordinator.commitWritesEarly());
     }

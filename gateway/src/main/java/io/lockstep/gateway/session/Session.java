@@ -23,6 +23,7 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.User;
 import java.util.Locale;
@@ -171,6 +172,11 @@ public final class Session {
             privilegeCatalogVersion = catalog.version();
         }
         return privilege != null && privilege.includes(required);
+    }
+
+    /** Returns this session's user as the author of a schema change, or null if the session has no user. */
+    ChangePreconditions.@Nullable Author findAuthor(Privilege required) {
+        return userId == NO_USER ? null : new ChangePreconditions.Author(userId, user, required);
     }
 
     /** Throws unless the user may run {@code operation} in the current transaction. */

@@ -187,8 +187,15 @@ public final class SessionToken {
         importedCut = Math.max(importedCut, other.cut());
     }
 
+    /** Returns the condition that a cut covers the token's current log positions. Later changes of the token do not affect it. */
+    CutWaiters.Condition captureCoverageCondition() {
+        Token captured = new Token();
+        captured.addAll(token);
+        return cut -> findThreshold(captured, cut, NO_SHARD);
+    }
+
     boolean isCoveredBy(Cut cut) {
-        return token.cut() <= cut.number() && findUncoveredPosition(cut, NO_SHARD) < 0;
+        return token.cut() <= cut.number() && findUncoveredPosition(token, cut, NO_SHARD) < 0;
     }
 
     long lastReadCut() {
@@ -207,21 +214,23 @@ public final class SessionToken {
         if (token.positionCount() == 0) {
             return LoopFuture.DONE;
         }
-        if (findUncoveredPosition(cluster.latestCut(), exemptShardId) < 0) {
+        if (findUncoveredPosition(token, cluster.latestCut(), exemptShardId) < 0) {
             token.compact(coverage);
             return LoopFuture.DONE;
         }
         return session.awaitThresholds(
-                        cut -> findThreshold(cut, exemptShardId), timeoutNanos, cut -> describeLag(cut, exemptShardId))
+                        cut -> findThreshold(token, cut, exemptShardId),
+                        timeoutNanos,
+                        cut -> describeLag(cut, exemptShardId))
                 .thenRun(() -> token.compact(coverage));
     }
 
-    private CutWaiters.@Nullable Threshold findThreshold(Cut cut, int exemptShardId) {
-        int position = findUncoveredPosition(cut, exemptShardId);
+    private static CutWaiters.@Nullable Threshold findThreshold(Token token, Cut cut, int exemptShardId) {
+        int position = findUncoveredPosition(token, cut, exemptShardId);
         return position < 0 ? null : new CutWaiters.Threshold(token.getShardId(position), token.getLogIndex(position));
     }
 
-    private int findUncoveredPosition(Cut cut, int exemptShardId) {
+    private static int findUncoveredPosition(Token token, Cut cut, int exemptShardId) {
         for (int i = 0; i < token.positionCount(); i++) {
             if (token.getShardId(i) != exemptShardId && !cut.covers(token.getShardId(i), token.getLogIndex(i))) {
                 return i;
@@ -231,7 +240,7 @@ public final class SessionToken {
     }
 
     private String describeLag(Cut cut, int exemptShardId) {
-        int position = findUncoveredPosition(cut, exemptShardId);
+        int position = findUncoveredPosition(token, cut, exemptShardId);
         int shardId = token.getShardId(position);
         return "shard %d lags: cut %d covers its log up to index %d, but the session needs index %d"
                 .formatted(shardId, cut.number(), cut.index(shardId), token.getLogIndex(position));

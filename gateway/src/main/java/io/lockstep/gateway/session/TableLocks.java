@@ -2,6 +2,8 @@ package io.lockstep.gateway.session;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.lane.CutWaiters;
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.protocol.cluster.LockId;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link TableLock}s of one transaction, and its waits for those of others. */
 public final class TableLocks {
+    private static final long COVERAGE_TIMEOUT_NANOS = SECONDS.toNanos(15);
+    private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
+
     private final Session session;
     private @Nullable UUID ownerId;
     private boolean needsRelease;
@@ -65,8 +70,7 @@ public final class TableLocks {
                 return LoopFuture.completedFuture(catalog);
             }
             return SessionWork.compute(session, () -> write.replan(catalog)).thenCompose(plan -> {
-                TableLock conflict =
-                        findConflict(catalog, lock -> lock.tableIds().contains(plan.tableId()));
+                TableLock conflict = findConflict(catalog, lock -> lock.blocksWrite(plan.tableId(), plan.isDelete()));
                 return conflict == null
                         ? LoopFuture.completedFuture(catalog)
                         : awaitRelease(conflict).thenCompose(_ -> awaitWritableCatalog(catalog.version(), write));
@@ -75,17 +79,12 @@ public final class TableLocks {
     }
 
     /** Returns the lock that keeps other sessions from whatever a compensation of the change would discard or fail on. */
-    CatalogChange createCompensationLock(Catalog before, Catalog after, boolean blocksWrites) {
-        List<Integer> tableIds = after.listChangedTables(before).stream()
-                .filter(table -> before.findTable(table.id()) == null
-                        || before.getTable(table.id()).columns().size()
-                                < table.columns().size())
-                .map(Table::id)
-                .toList();
+    CatalogChange createCompensationLock(Catalog before, Catalog after) {
         return createLockChange(
-                blocksWrites ? tableIds : List.of(),
+                CatalogUndo.listDiscardingTableIds(before, after),
                 CatalogUndo.listRequiredIds(before, after),
-                CatalogUndo.listRequiredNames(before, after));
+                CatalogUndo.listRequiredNames(before, after),
+                CatalogUndo.listCascadingTableIds(before, after));
     }
 
     /** Returns the lock that keeps other sessions from invalidating the plans on {@code tableIds}. */
@@ -96,35 +95,75 @@ public final class TableLocks {
                 .map(Table::id)
                 .distinct()
                 .toList();
-        return createLockChange(List.of(), pinnedIds, List.of());
+        return createLockChange(List.of(), pinnedIds, List.of(), List.of());
     }
 
     private CatalogChange createLockChange(
-            List<Integer> tableIds, List<Integer> pinnedIds, List<String> reservedNames) {
+            List<Integer> tableIds,
+            List<Integer> pinnedIds,
+            List<String> reservedNames,
+            List<Integer> cascadingTableIds) {
         needsRelease = true;
-        return new CatalogChange.LockTables(createLock(tableIds, pinnedIds, reservedNames));
+        return new CatalogChange.LockTables(createLock(tableIds, pinnedIds, reservedNames, cascadingTableIds));
+    }
+
+    @Nullable
+    UUID ownerId() {
+        return ownerId;
     }
 
     Stream<LockId> streamHeldLocks() {
         return Stream.ofNullable(ownerId).map(LockId.Tables::new);
     }
 
-    TableLock createLock(List<Integer> tableIds, List<Integer> pinnedIds, List<String> reservedNames) {
+    TableLock createLock(
+            List<Integer> tableIds,
+            List<Integer> pinnedIds,
+            List<String> reservedNames,
+            List<Integer> cascadingTableIds) {
         Lane lane = session.lane();
         if (ownerId == null) {
             ownerId = new UUID(
                     lane.loop().random().nextLong(), lane.loop().random().nextLong());
         }
         int nodeId = lane.runtime().nodeId();
-        return new TableLock(ownerId, nodeId, lane.cluster().incarnation(), tableIds, null, pinnedIds, reservedNames);
+        return new TableLock(
+                ownerId,
+                nodeId,
+                lane.cluster().incarnation(),
+                tableIds,
+                null,
+                pinnedIds,
+                reservedNames,
+                cascadingTableIds);
     }
 
-    /** Never fails. */
+    /** Releases the locks once a cut covers the session's rows: a backup takes a cut without locks for complete. Never fails. */
     LoopFuture<Void> releaseAll() {
         UUID releasedId = needsRelease ? ownerId : null;
         ownerId = null;
         needsRelease = false;
-        return releasedId == null ? LoopFuture.DONE : sendRelease(new CatalogChange.UnlockTables(releasedId));
+        if (releasedId == null) {
+            return LoopFuture.DONE;
+        }
+        CatalogChange release = new CatalogChange.UnlockTables(releasedId);
+        return sendReleaseWhen(session.token().captureCoverageCondition(), release);
+    }
+
+    /** Like {@link #sendRelease}, once {@code condition} holds. After a timeout it continues to wait in the background. */
+    private LoopFuture<Void> sendReleaseWhen(CutWaiters.Condition condition, CatalogChange release) {
+        return Futures.call(() -> session.lane()
+                        .cutWaiters()
+                        .awaitCondition(condition, COVERAGE_TIMEOUT_NANOS, _ -> "no cut covers the transaction"))
+                .handleCompose((_, failure) -> {
+                    if (failure == null) {
+                        return sendRelease(release);
+                    }
+                    session.lane().loop().schedule(RETRY_DELAY_NANOS, () -> {
+                        var _ = sendReleaseWhen(condition, release);
+                    });
+                    return LoopFuture.DONE;
+                });
     }
 
     /** Completes with the first reply to {@code release}. Never fails: after an error it retries in the background. */
@@ -135,7 +174,7 @@ public final class TableLocks {
                 .effectiveCut()
                 .handleCompose((_, failure) -> {
                     if (failure != null) {
-                        session.lane().loop().schedule(SECONDS.toNanos(1), () -> {
+                        session.lane().loop().schedule(RETRY_DELAY_NANOS, () -> {
                             var _ = sendRelease(release);
                         });
                     }

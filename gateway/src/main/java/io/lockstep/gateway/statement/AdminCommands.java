@@ -42,8 +42,7 @@ final class AdminCommands {
     }
 
     static LoopFuture<Void> refreshView(Session session, int viewId) {
-        if (session.schema().hasUnpublishedChanges()
-                && session.lane().cluster().metadata().catalog().findView(viewId) == null) {
+        if (session.schema().isUnpublished(viewId)) {
             return LoopFuture.DONE; // COMMIT builds it.
         }
         return session.changeSchema(() -> session.lane().controller().rebuild(viewId));

@@ -164,7 +164,7 @@ final class CompiledStatement {
     boolean conflictsWith(TableLock lock) {
         WritePlan writePlan = findWritePlan();
         List<Integer> unreadableIds = lock.listRefilledTableIds(catalog);
-        return (writePlan != null && lock.tableIds().contains(writePlan.tableId()))
+        return (writePlan != null && lock.blocksWrite(writePlan.tableId(), writePlan instanceof WritePlan.Delete))
                 || listAccessPlans(catalog).stream()
                         .anyMatch(plan -> UndoValidator.scansAny(catalog, plan, unreadableIds));
     }

@@ -6,12 +6,16 @@ import io.lockstep.gateway.feed.ChangeFeed;
 import io.lockstep.gateway.query.RowSources;
 import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.TableLocks;
 import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.pgwire.copy.CopyEncoder;
+import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.TableLock;
+import io.lockstep.sql.catalog.UndoValidator;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.plan.Command;
@@ -104,6 +108,16 @@ final class Cursors {
 
     static LoopFuture<Void> subscribe(Session session, Portal portal, Catalog catalog, Command.Subscribe command) {
         session.coordinator().checkOutsideBlock("SUBSCRIBE");
+        TableLocks tableLocks = session.schema().tableLocks();
+        TableLock refill = tableLocks.findConflict(
+                catalog,
+                lock -> UndoValidator.dependsOn(catalog, command.relationId(), lock.listRefilledTableIds(catalog)));
+        if (refill != null) {
+            // The statement is bound again, because a rollback may give the name back to another relation.
+            return tableLocks
+                    .awaitRelease(refill)
+                    .thenCompose(_ -> LoopFuture.failedFuture(new SqlException(ShardResult.STALE_PLAN)));
+        }
         return session.token().awaitCoverage(session.settings().readsLatest()).thenCompose(_ -> {
             ChangeFeed feed = new ChangeFeed(session, catalog, command);
             return copyOut(session, portal, command.options(), feed.getColumns(), feed);

@@ -5,6 +5,7 @@ import io.lockstep.gateway.session.Session;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.plan.Command;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +36,10 @@ final class StatementRetries {
     }
 
     /** Binding has checked the names, so only a newer catalog can refuse them, and IF [NOT] EXISTS must see that one. */
-    private static boolean conflictsWithOtherDdl(Command.Ddl ddl, Throwable failure) {
+    private boolean conflictsWithOtherDdl(Command.Ddl ddl, Throwable failure) {
         return Futures.isError(failure, TableLock.CONFLICT)
+                || (ChangePreconditions.isStaleBinding(failure)
+                        && !session.schema().provisionalChanges().isInDoubt())
                 || (ddl.rowChecks().isEmpty()
                         && (Futures.hasSqlState(failure, SqlState.UNDEFINED_TABLE)
                                 || Futures.hasSqlState(failure, SqlState.DUPLICATE_TABLE)));

@@ -16,6 +16,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.ChangePreconditions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,8 @@ public final class ControllerClient {
     private final RpcEndpoint rpc;
     private final EventLoop loop;
     private final ClusterView cluster;
+    private long clientId;
+    private long requestCount;
 
     /** By session id, the request for a lock that timed out, and that the controller may still run. */
     private final Map<Long, ControllerMessage.Execute> unresolvedLockRequests = new HashMap<>();
@@ -63,18 +66,28 @@ public final class ControllerClient {
      * @param base if later parts of {@code change} name the objects that earlier ones create, the catalog from which their
      *     ids were predicted; the change fails with 40001 if they would get other ids
      */
-    public Build changeCatalog(CatalogChange change, @Nullable Catalog base) {
+    public Build changeCatalog(CatalogChange change, @Nullable Catalog base, ChangePreconditions preconditions) {
         return startBuild(
-                createRequestId(), new ControllerCommand.ChangeCatalog(change, base == null ? null : base.nextId()));
+                createRequestId(),
+                new ControllerCommand.ChangeCatalog(change, base == null ? null : base.nextId(), preconditions));
+    }
+
+    public Build changeCatalog(CatalogChange change, @Nullable Catalog base) {
+        return changeCatalog(change, base, ChangePreconditions.NONE);
     }
 
     /**
      * Like {@link #changeCatalog}, for constraints that the existing rows have yet to be checked against. The controller
      * reverts the change if this node restarts or is down for 30 seconds before {@link #confirmChange}.
+     *
+     * @param changeId a new result of {@link #createRequestId}
      */
-    public Build changeCatalogTentatively(UUID changeId, CatalogChange change, @Nullable Catalog base) {
+    public Build changeCatalogTentatively(
+            UUID changeId, CatalogChange change, @Nullable Catalog base, ChangePreconditions preconditions) {
         return startBuild(
-                changeId, new ControllerCommand.ChangeCatalogTentatively(change, base == null ? null : base.nextId()));
+                changeId,
+                new ControllerCommand.ChangeCatalogTentatively(
+                        change, base == null ? null : base.nextId(), preconditions));
     }
 
     /** Makes a tentative change permanent. Fails with 08007 if the controller has already reverted it. */
@@ -106,7 +119,10 @@ public final class ControllerClient {
 
     /** Reserves {@code count} consecutive arguments for {@code Sequence.getValue}, and returns the first. */
     public LoopFuture<Long> allocateSequenceRange(int sequenceId, int count) {
-        return execute(new ControllerCommand.AllocateSequenceRange(sequenceId, count));
+        return execute(new ControllerCommand.AllocateSequenceRange(sequenceId, count))
+                .exceptionallyCompose(failure -> isOutcomeEvicted(failure)
+                        ? allocateSequenceRange(sequenceId, count)
+                        : LoopFuture.failedFuture(failure));
     }
 
     /** Sets where the next range of a sequence starts, as {@code setval} does. */
@@ -136,7 +152,9 @@ public final class ControllerClient {
             return sendUntilResolved(unresolved).handleCompose((_, _) -> unlock(sessionId, key, shared));
         }
         var request = createRequest(createRequestId(), new ControllerCommand.Unlock(sessionId, key, shared));
-        return sendUntilResolved(request).handleCompose((_, _) -> LoopFuture.DONE);
+        return sendUntilResolved(request)
+                .handleCompose(
+                        (_, failure) -> isOutcomeEvicted(failure) ? unlock(sessionId, key, shared) : LoopFuture.DONE);
     }
 
     /**
@@ -150,7 +168,11 @@ public final class ControllerClient {
                 createRequest(createRequestId(), new ControllerCommand.OpenChangeFeed(sessionId, relationId, startCut));
         return send(request).whenComplete((_, failure) -> {
             if (isOutcomeUnknown(failure)) {
-                var _ = sendUntilResolved(request).thenAccept(dataflowId -> closeChangeFeed(sessionId, dataflowId));
+                sendUntilResolved(request).addCallbacks(dataflowId -> closeChangeFeed(sessionId, dataflowId), cause -> {
+                    if (isOutcomeEvicted(cause)) {
+                        closeChangeFeed(sessionId, ControllerCommand.CloseChangeFeed.ALL_FEEDS);
+                    }
+                });
             }
         });
     }
@@ -206,8 +228,13 @@ public final class ControllerClient {
         return execute(command).thenAccept(_ -> {});
     }
 
-    private UUID createRequestId() {
-        return new UUID(loop.random().nextLong(), loop.random().nextLong());
+    /** Returns this client's id and a rising sequence number, by which the controller recognizes a request that it has evicted. */
+    public UUID createRequestId() {
+        if (requestCount == 0) {
+            // The constructor need not run on the loop.
+            clientId = loop.random().nextLong();
+        }
+        return new UUID(clientId, ++requestCount);
     }
 
     private Build startBuild(UUID requestId, ControllerCommand command) {
@@ -227,11 +254,16 @@ public final class ControllerClient {
         return call(request, TIMEOUT_NANOS).thenApply(ControllerMessage.Completed::value);
     }
 
-    /** Repeats {@code request} until its outcome is recorded, after which a delayed copy of it has no effect. */
+    /** Repeats {@code request} until its outcome is recorded or evicted, after which a delayed copy of it has no effect. */
     private LoopFuture<Long> sendUntilResolved(ControllerMessage.Execute request) {
         return send(request)
-                .exceptionallyCompose(failure ->
-                        isOutcomeUnknown(failure) ? sendUntilResolved(request) : LoopFuture.failedFuture(failure));
+                .exceptionallyCompose(failure -> isOutcomeUnknown(failure) && !isOutcomeEvicted(failure)
+                        ? sendUntilResolved(request)
+                        : LoopFuture.failedFuture(failure));
+    }
+
+    private static boolean isOutcomeEvicted(@Nullable Throwable failure) {
+        return failure instanceof SqlException e && e.error().equals(ControllerMessage.OUTCOME_EVICTED);
     }
 
     private static boolean isOutcomeUnknown(@Nullable Throwable failure) {

@@ -1,15 +1,21 @@
 package io.lockstep.protocol.cluster;
 
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.ChangePreconditions;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the controller's state. {@link ControllerClient} documents each one. */
 public sealed interface ControllerCommand {
-    record ChangeCatalog(CatalogChange change, @Nullable Integer expectedNextId) implements ControllerCommand {}
+    record ChangeCatalog(
+            CatalogChange change,
+            @Nullable Integer expectedNextId,
+            @Nullable ChangePreconditions preconditions) implements ControllerCommand {}
 
     record ChangeCatalogTentatively(
-            CatalogChange change, @Nullable Integer expectedNextId) implements ControllerCommand {}
+            CatalogChange change,
+            @Nullable Integer expectedNextId,
+            @Nullable ChangePreconditions preconditions) implements ControllerCommand {}
 
     record ConfirmChange(UUID changeId) implements ControllerCommand {}
 
@@ -31,7 +37,10 @@ public sealed interface ControllerCommand {
 
     record OpenChangeFeed(long sessionId, int relationId, long startCut) implements ControllerCommand {}
 
-    record CloseChangeFeed(long sessionId, long dataflowId) implements ControllerCommand {}
+    record CloseChangeFeed(long sessionId, long dataflowId) implements ControllerCommand {
+        /** The {@code dataflowId} that stands for every feed of the session. */
+        public static final long ALL_FEEDS = -1;
+    }
 
     record RecordAudit(AuditRecord audit) implements ControllerCommand {}
 }

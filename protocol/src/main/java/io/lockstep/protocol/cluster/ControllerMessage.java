@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.rpc.RpcRequest;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -12,6 +13,11 @@ import java.util.UUID;
 public sealed interface ControllerMessage extends Message {
     RetryLater NOT_LEADER = new RetryLater("a controller leader");
     RetryLater BUILD_RUNNING = new RetryLater("the build");
+
+    /** Answers a request that may have run, but whose outcome has been evicted. It does not run afterwards. */
+    SqlError OUTCOME_EVICTED = new SqlError(
+            SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+            "the controller no longer has the outcome of this request, because this node was unreachable");
 
     /** A request whose response is an {@code R}, unless it is {@link Failed} or {@link RetryLater}. */
     interface Request<R extends Message> extends RpcRequest<Message> {}

@@ -40,6 +40,7 @@ public final class ShardPlan {
     private final byte[] encoded;
     private final UUID id;
     private final int tableId;
+    private final boolean isDelete;
     private final long catalogVersion;
 
     private ShardPlan(Definition definition) {
@@ -47,6 +48,7 @@ public final class ShardPlan {
         this.id = computeId(encoded);
         this.catalogVersion = definition.catalogVersion();
         this.tableId = definition.tables().getFirst().id();
+        this.isDelete = definition.write() instanceof WritePlan.Delete;
     }
 
     public static ShardPlan ofWrite(Catalog catalog, WritePlan write) {
@@ -113,6 +115,10 @@ public final class ShardPlan {
 
     public int tableId() {
         return tableId;
+    }
+
+    public boolean isDelete() {
+        return isDelete;
     }
 
     UUID id() {

@@ -29,7 +29,7 @@ public final class RpcEndpoint {
         void onRequest(Address sender, Message request, Consumer<Message> responder);
     }
 
-    record Request(long callId, Message body) implements Message {}
+    public record Request(long callId, Message body) implements Message {}
 
     record Response(long callId, Message body) implements Message {}
 

@@ -78,7 +78,8 @@ public final class CatalogRebinder {
                         new UndoRecord(
                                 undo.changedIds(), rebindSubset(stored, undo.originals(), version, viewValidator)),
                         lock.pinnedIds(),
-                        lock.reservedNames());
+                        lock.reservedNames(),
+                        lock.cascadingTableIds());
     }
 
     private CatalogObject rebindRelation(CatalogObject relation) {

@@ -50,7 +50,7 @@ final class DropBinder {
         }
         return createCommand(Stream.concat(
                         alteredTables.values().stream().map(TableDraft::toChange),
-                        droppedIds.stream().map(CatalogChange.Drop::new))
+                        droppedIds.stream().flatMap(id -> prependRevisionCheck(id, new CatalogChange.Drop(id))))
                 .toList());
     }
 
@@ -123,8 +123,18 @@ final class DropBinder {
             }
         }
         return createCommand(tableIds.stream()
-                .<CatalogChange>map(id -> new CatalogChange.TruncateTable(id, CatalogObject.UNASSIGNED_ID))
+                .flatMap(id ->
+                        prependRevisionCheck(id, new CatalogChange.TruncateTable(id, CatalogObject.UNASSIGNED_ID)))
                 .toList());
+    }
+
+    /**
+     * If {@code relationId} is a table, precedes {@code change} with an alteration that only checks and raises its revision.
+     * So the change fails after another session's rename, and an ALTER TABLE that has checked the old rows fails after it.
+     */
+    private Stream<CatalogChange> prependRevisionCheck(int relationId, CatalogChange change) {
+        Table table = catalog.findTable(relationId);
+        return table == null ? Stream.of(change) : Stream.of(new CatalogChange.AlterTable(table, List.of()), change);
     }
 
     private TableDraft getDraft(int tableId) {

@@ -152,8 +152,7 @@ final class CatalogEditor {
     private void alterTable(Table table, List<Sequence> newSequences) {
         Table current = get(Table.class, table.id());
         if (current.revision() != table.revision()) {
-            throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE, "table \"" + current.name() + "\" was altered concurrently");
+            throw ChangePreconditions.createStaleBindingError(current);
         }
         for (Sequence sequence : listOwned(table.id(), Sequence.class, Sequence::ownerTableId)) {
             TableColumn column = table.columns().get(sequence.ownerColumn());

@@ -5,13 +5,13 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
-import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
+import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Derives the change that takes back the difference between two catalog versions. */
 public final class CatalogUndo {
@@ -49,6 +49,10 @@ public final class CatalogUndo {
                     checkUnaltered(after.getTable(table.id()), current.getTable(table.id()));
                     changes.add(
                             new CatalogChange.AlterTable(restoreTable(table, current.getTable(table.id())), List.of()));
+                    if (gainsPrimaryKey(table, after.getTable(table.id()))) {
+                        // The rows are stored under the removed key, and the next key expects an empty table.
+                        changes.add(new CatalogChange.TruncateTable(table.id(), CatalogObject.UNASSIGNED_ID));
+                    }
                 }
             } else {
                 if (!original.name().equals(object.name())) {
@@ -61,6 +65,45 @@ public final class CatalogUndo {
             }
         }
         return new CatalogChange.Undo(changes);
+    }
+
+    /** Returns the tables in which {@link #createUndo} discards rows or columns. */
+    public static List<Integer> listDiscardingTableIds(Catalog before, Catalog after) {
+        return after.listChangedTables(before).stream()
+                .filter(table -> {
+                    Table original = before.findTable(table.id());
+                    return original == null
+                            || original.columns().size() < table.columns().size()
+                            || gainsPrimaryKey(original, table);
+                })
+                .map(Table::id)
+                .toList();
+    }
+
+    /** Returns the tables from which a deletion cascades into an existing table, through a key that {@link #createUndo} removes. */
+    public static List<Integer> listCascadingTableIds(Catalog before, Catalog after) {
+        Set<Integer> ids = new TreeSet<>();
+        for (Table original : selectOriginals(before, after).tables()) {
+            after.getTable(original.id()).foreignKeys().stream()
+                    .filter(key ->
+                            key.cascadesDelete() && !original.foreignKeys().contains(key))
+                    .forEach(key ->
+                            ids.addAll(listSelfAndAncestorIds(after, key.parentTableId(), ForeignKey::cascadesDelete)));
+        }
+        return List.copyOf(ids);
+    }
+
+    /** Returns {@code tableId}, and the tables that it references through any number of keys that match {@code isFollowed}. */
+    static List<Integer> listSelfAndAncestorIds(Catalog catalog, int tableId, Predicate<ForeignKey> isFollowed) {
+        return ImmutableList.copyOf(Traverser.<Integer>forGraph(id -> catalog.getTable(id).foreignKeys().stream()
+                        .filter(isFollowed)
+                        .map(ForeignKey::parentTableId)
+                        .toList())
+                .breadthFirst(tableId));
+    }
+
+    private static boolean gainsPrimaryKey(Table original, Table changed) {
+        return !original.hasPrimaryKey() && changed.hasPrimaryKey();
     }
 
     /** Returns the relations that {@link #createUndo} needs unchanged: the changed ones, and those that they may have ceased to use. */
@@ -155,8 +198,7 @@ public final class CatalogUndo {
 
     private static void checkUnaltered(Table expected, Table current) {
         if (!describeDefinition(expected).equals(describeDefinition(current))) {
-            throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE, "table \"" + current.name() + "\" was altered concurrently");
+            throw ChangePreconditions.createStaleBindingError(current);
         }
     }
 

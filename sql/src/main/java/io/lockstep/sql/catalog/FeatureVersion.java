@@ -31,5 +31,8 @@ public final class FeatureVersion {
 
     public static final String SETTING_NAME = "feature_version";
 
+    /** The controller records which requests of each client it has evicted, and refuses their retries. */
+    public static final int EVICTED_REQUESTS = 2;
+
     private FeatureVersion() {}
 }

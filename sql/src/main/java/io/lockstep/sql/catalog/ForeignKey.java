@@ -16,6 +16,10 @@ public record ForeignKey(
         CASCADE
     }
 
+    public boolean cascadesDelete() {
+        return onDelete == DeleteAction.CASCADE;
+    }
+
     /** Returns whether a row of {@code child} always has the same shard key value as its parent row. */
     public boolean isLocal(Table child) {
         return child.hasPrimaryKey() && columns.getFirst() == child.getShardKeyColumn();

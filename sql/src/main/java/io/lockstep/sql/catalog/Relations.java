@@ -108,6 +108,11 @@ record Relations(
     }
 
     private static List<Dependency> listDependencies(CatalogObject relation) {
+        return Lists.transform(listReferencedIds(relation), id -> new Dependency(id, relation.id()));
+    }
+
+    /** Returns the relations that the definition {@code relation} names. */
+    static List<Integer> listReferencedIds(@Nullable CatalogObject relation) {
         Stream<Integer> referencedIds = switch (relation) {
             case Table table ->
                 Stream.concat(
@@ -116,8 +121,8 @@ record Relations(
             case View view -> view.listInputIds().stream();
             case Index index -> Stream.of(index.relationId());
             case Sequence sequence when sequence.ownerTableId() != 0 -> Stream.of(sequence.ownerTableId());
-            default -> Stream.empty();
+            case null, default -> Stream.empty();
         };
-        return referencedIds.map(id -> new Dependency(id, relation.id())).toList();
+        return referencedIds.toList();
     }
 }

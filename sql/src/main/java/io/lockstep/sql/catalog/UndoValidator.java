@@ -6,6 +6,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import java.util.List;
+import java.util.UUID;
 
 /** Refuses the schema changes after which an open transaction could no longer commit whole, or undo its own changes. */
 public final class UndoValidator {
@@ -18,7 +19,7 @@ public final class UndoValidator {
         }
         for (TableLock lock : after.tableLocks()) {
             UndoRecord undo = lock.undo();
-            boolean isOwner = isOwnedBy(change, lock);
+            boolean isOwner = isOwnedBy(change, lock.ownerId());
             if (undo == null) {
                 if (!isOwner
                         && !(change instanceof CatalogChange.Undo)
@@ -47,12 +48,13 @@ public final class UndoValidator {
         }
     }
 
-    private static boolean isOwnedBy(CatalogChange change, TableLock lock) {
+    /** Returns whether {@code change} takes or extends a lock of the transaction {@code ownerId}. */
+    public static boolean isOwnedBy(CatalogChange change, UUID ownerId) {
         return switch (change) {
             case CatalogChange.Provisional provisional ->
-                provisional.lock().ownerId().equals(lock.ownerId());
-            case CatalogChange.LockTables(TableLock added) -> added.ownerId().equals(lock.ownerId());
-            case CatalogChange.Batch batch -> batch.changes().stream().anyMatch(part -> isOwnedBy(part, lock));
+                provisional.lock().ownerId().equals(ownerId);
+            case CatalogChange.LockTables(TableLock added) -> added.ownerId().equals(ownerId);
+            case CatalogChange.Batch batch -> batch.changes().stream().anyMatch(part -> isOwnedBy(part, ownerId));
             default -> false;
         };
     }
@@ -70,7 +72,7 @@ public final class UndoValidator {
     }
 
     /** Returns whether the relation {@code id} is one of {@code ids}, or a view or index that is computed from one. */
-    private static boolean dependsOn(Catalog catalog, int id, List<Integer> ids) {
+    public static boolean dependsOn(Catalog catalog, int id, List<Integer> ids) {
         View view = catalog.findView(id);
         Index index = catalog.findIndex(id);
         return ids.contains(id)

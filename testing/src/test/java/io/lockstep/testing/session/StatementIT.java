@@ -175,6 +175,27 @@ class StatementIT extends TwoSessionFixture {
     }
 
     @Test
+    void demotedAdministratorCannotCommitSchemaChanges() throws Exception {
+        first.execute(
+                "CREATE USER contractor PASSWORD 'right'",
+                "CREATE TABLE contracts (id int PRIMARY KEY)",
+                "INSERT INTO contracts VALUES (1)");
+        for (String ddl :
+                List.of("DROP TABLE contracts; GRANT admin TO contractor", "TRUNCATE contracts; TABLE contracts")) {
+            first.execute("GRANT admin TO contractor");
+            try (SqlSession contractor = connectAs("contractor", "right")) {
+                contractor.execute("BEGIN", ddl);
+                first.execute("GRANT read TO contractor");
+
+                contractor.assertFails("42501", "COMMIT");
+                assertThat(contractor.query("SHOW is_superuser")).isEqualTo("off");
+                assertThat(contractor.query("SELECT id FROM contracts WHERE id = 1"))
+                        .isEqualTo("1");
+            }
+        }
+    }
+
+    @Test
     void droppingAUserEndsItsFeedsAndReleasesItsLocks() throws Exception {
         first.execute("CREATE USER leaver PASSWORD 'right'", "GRANT write TO leaver");
         try (SqlSession subscriber = connectAs("leaver", "right");

@@ -18,6 +18,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.UndoValidator;
@@ -27,8 +28,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +42,9 @@ import org.slf4j.LoggerFactory;
  * active dataflow computes. When they have caught up, one log entry publishes the catalog, activates them and retires
  * their predecessors at one cut. Builds run concurrently, as far as {@link BuildAdmission} allows: each is planned again
  * whenever the catalog changes.
+ *
+ * <p>A rollback does not depend on its dataflows. If one of them fails or is slow, the definitions are restored without
+ * them, and the views stay unreadable until the rest of the build, or {@link MissingDataflows}, has built them.
  */
 public final class BuildCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(BuildCoordinator.class);
@@ -46,7 +54,14 @@ public final class BuildCoordinator {
     /** How long a build waits for slow replicas once every partition is readable. */
     private static final long STRAGGLER_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
+    /** How long a rollback waits for its dataflows, so that small views stay readable throughout. */
+    private static final long ROLLBACK_TIMEOUT_NANOS = SECONDS.toNanos(5);
+    /** What remains of a rollback whose definitions are restored. */
+    private static final CatalogChange EMPTY_ROLLBACK = new CatalogChange.Undo(List.of());
+
     private final Map<UUID, BuildPlan> plans = new HashMap<>();
+    private final Map<UUID, Long> rollbackDeadlinesNanos = new HashMap<>();
+    private final Set<Integer> deferredIndexIds = new TreeSet<>();
     private final Draft draft;
     private final MetadataEditor metadata;
     private final DataflowPlacer placer;
@@ -66,21 +81,32 @@ public final class BuildCoordinator {
     }
 
     public void startChange(UUID requestId, CatalogChange change) {
-        checkBuildLimit();
-        Catalog catalog = metadata.catalog();
+        startChange(requestId, change, null);
+    }
+
+    public void startChange(UUID requestId, CatalogChange change, @Nullable ChangePreconditions preconditions) {
         if (change instanceof CatalogChange.RevertProvisional(UUID ownerId)) {
             cancelProvisionalBuilds(ownerId);
+        } else if (change instanceof CatalogChange.UnlockTables(UUID ownerId)) {
+            resolveBuildsBeforeUnlock(ownerId);
         }
-        Build build = new Build(requestId, change, catalog.nextId(), listReplacedIndexIds(change), List.of(), 0);
+        Catalog catalog = metadata.catalog();
+        Build build = new Build(
+                requestId, change, catalog.nextId(), listReplacedIndexIds(change), List.of(), 0, preconditions);
         Catalog next = computeNextCatalog(build);
-        if (!(change instanceof CatalogChange.RevertProvisional)) {
+        if (!build.isRollback()) {
+            checkBuildLimit();
             limits.checkChange(next);
         }
         if (!next.listChangedIds(catalog).isEmpty()) {
             abortUpgrade();
         }
         metadata.setCatalog(catalog.reserveIds(next.nextId() - catalog.nextId()));
-        advanceBuild(build);
+        // From now on, the change is ordered before a rename of a relation that it only reads.
+        advanceBuild(
+                preconditions == null
+                        ? build
+                        : build.withPreconditions(preconditions.retainRelations(next.listChangedIds(catalog))));
     }
 
     public void startRelationRebuild(UUID requestId, int relationId) {
@@ -91,18 +117,26 @@ public final class BuildCoordinator {
         if (metadata.catalog().findRelation(relationId) instanceof View view) {
             view.checkValid();
         }
-        advanceBuild(new Build(requestId, null, 0, listIndexIds(relationId), List.of(), 0));
+        advanceBuild(new Build(requestId, null, 0, listIndexIds(relationId), List.of(), 0, null));
     }
 
     /** Cancels a request that has no outcome yet, even one that has not arrived. */
     public void cancel(UUID requestId) {
-        if (draft.ledger().find(Outcome.class, requestId) == null) {
+        if (draft.ledger().find(Outcome.class, requestId) == null
+                && !draft.history().isEvicted(requestId)) {
             abort(requestId, new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
         }
     }
 
     public void advanceBuilds() {
         draft.ledger().list(Build.class).forEach(this::advanceBuild);
+    }
+
+    /** Returns the indexes that rollbacks have restored without a dataflow since the last call. */
+    List<Integer> pollDeferredIndexIds() {
+        List<Integer> indexIds = List.copyOf(deferredIndexIds);
+        deferredIndexIds.clear();
+        return indexIds;
     }
 
     boolean admitsAutomaticRebuild() {
@@ -113,7 +147,7 @@ public final class BuildCoordinator {
     UUID startIndexRebuild(List<Integer> indexIds) {
         UUID requestId =
                 new UUID(draft.loop().random().nextLong(), draft.loop().random().nextLong());
-        advanceBuild(new Build(requestId, null, 0, indexIds, List.of(), 0));
+        advanceBuild(new Build(requestId, null, 0, indexIds, List.of(), 0, null));
         return requestId;
     }
 
@@ -121,6 +155,11 @@ public final class BuildCoordinator {
     void restartDataflow(Build build, long dataflowId, SqlError failure) {
         String reason = failure.message();
         LOG.warn("Build of dataflow {} failed after {} restarts: {}", dataflowId, build.restartCount(), reason);
+        if (build.isRollback() && (ReplicaFailures.isLimitExceeded(failure) || build.restartCount() >= MAX_RESTARTS)) {
+            int failedRelationId = metadata.getDataflow(dataflowId).definition().relationId();
+            restoreDefinitions(build, spec -> spec.relationId() != failedRelationId);
+            return;
+        }
         if (ReplicaFailures.isLimitExceeded(failure)) {
             abort(build.key(), new SqlError(failure.sqlState(), "the build failed: " + reason));
             return;
@@ -166,6 +205,10 @@ public final class BuildCoordinator {
     }
 
     private void advanceBuild(Build build) {
+        if (hasRollbackTimedOut(build)) {
+            restoreDefinitions(build, _ -> true);
+            return;
+        }
         try {
             BuildPlan plan = plans.get(build.key());
             Build advanced = build;
@@ -182,7 +225,40 @@ public final class BuildCoordinator {
                 activate(advanced, plan);
             }
         } catch (SqlException e) {
-            abort(build.key(), e.error());
+            if (build.isRollback()) {
+                restoreDefinitions(
+                        Objects.requireNonNullElse(draft.ledger().find(Build.class, build.key()), build), _ -> false);
+            } else {
+                abort(build.key(), e.error());
+            }
+        }
+    }
+
+    private boolean hasRollbackTimedOut(Build build) {
+        long nowNanos = draft.loop().nowNanos();
+        return build.isRollback()
+                && !EMPTY_ROLLBACK.equals(build.change())
+                && nowNanos
+                        >= rollbackDeadlinesNanos.computeIfAbsent(build.key(), _ -> nowNanos + ROLLBACK_TIMEOUT_NANOS);
+    }
+
+    /** Publishes the change of {@code rollback} now. Its request then waits only for the dataflows that match {@code isAwaited}. */
+    private void restoreDefinitions(Build rollback, Predicate<DataflowSpec> isAwaited) {
+        try {
+            Catalog catalog = computeNextCatalog(rollback);
+            BuildPlan plan =
+                    BuildPlan.create(metadata.catalog(), catalog, rollback.rebuiltIndexIds(), metadata.dataflows());
+            publishCatalog(catalog, plan);
+            plan.specs().forEach(spec -> deferredIndexIds.add(spec.indexId()));
+            List<Integer> awaitedIds = plan.specs().stream()
+                    .filter(isAwaited)
+                    .map(DataflowSpec::indexId)
+                    .toList();
+            plans.remove(rollback.key());
+            draft.put(new Build(
+                    rollback.key(), EMPTY_ROLLBACK, catalog.nextId(), awaitedIds, rollback.dataflowIds(), 0, null));
+        } catch (SqlException e) {
+            abort(rollback.key(), e.error());
         }
     }
 
@@ -259,6 +335,17 @@ public final class BuildCoordinator {
         }
     }
 
+    /** Once others may write, an undo would discard their rows, and a pending change would take a lock that nobody releases. */
+    private void resolveBuildsBeforeUnlock(UUID ownerId) {
+        for (Build build : draft.ledger().list(Build.class)) {
+            if (build.isRollback() && ChangePreconditions.requireLock(ownerId).equals(build.preconditions())) {
+                restoreDefinitions(build, _ -> true);
+            } else if (build.change() instanceof CatalogChange.Batch batch && UndoValidator.isOwnedBy(batch, ownerId)) {
+                cancel(build.key());
+            }
+        }
+    }
+
     private boolean isReady(long dataflowId) {
         Dataflow dataflow = metadata.getDataflow(dataflowId);
         if (health.assessViews(dataflow, DataflowHealth.CAUGHT_UP_LAG_CUTS).stream()
@@ -296,15 +383,22 @@ public final class BuildCoordinator {
 
             metadata.putDataflow(dataflow.activateAt(cutNumber));
         }
+        publishCatalog(catalog, plan);
+        // The tables of a rollback may have changed in an earlier version.
+        boolean changesTables = EMPTY_ROLLBACK.equals(build.change())
+                || catalog.listChangedIds(previous).stream()
+                        .anyMatch(id -> previous.findTable(id) != null || catalog.findTable(id) != null);
+        finish(new Outcome(build.key(), cutNumber, null, changesTables ? catalog.version() : 0));
+    }
+
+    private void publishCatalog(Catalog catalog, BuildPlan plan) {
+        Catalog previous = metadata.catalog();
+        long cutNumber = draft.requireCut();
         plan.obsoleteDataflowIds()
                 .forEach(id -> metadata.putDataflow(metadata.getDataflow(id).retireAt(cutNumber)));
-        Set<Integer> changedIds = catalog.listChangedIds(previous);
-        removeUnusedCounters(previous, catalog, changedIds);
+        removeUnusedCounters(previous, catalog, catalog.listChangedIds(previous));
         limits.recordChange(catalog);
         metadata.setCatalog(catalog);
-        boolean changesTables =
-                changedIds.stream().anyMatch(id -> previous.findTable(id) != null || catalog.findTable(id) != null);
-        finish(new Outcome(build.key(), cutNumber, null, changesTables ? catalog.version() : 0));
     }
 
     /** Removes the counters of the sequences that neither exist in {@code catalog} nor can be restored by a rollback. */
@@ -336,6 +430,11 @@ public final class BuildCoordinator {
         if (build != null) {
             build.dataflowIds().forEach(metadata::removeDataflow);
         }
+        // Once the outcome is evicted, a remaining record would be reverted as if the change had taken effect.
+        LedgerRecord.TentativeChange tentative = draft.ledger().find(LedgerRecord.TentativeChange.class, requestId);
+        if (tentative != null) {
+            draft.remove(tentative);
+        }
         finish(new Outcome(requestId, 0, error, null));
     }
 
@@ -345,6 +444,7 @@ public final class BuildCoordinator {
             draft.remove(build);
         }
         plans.remove(outcome.key());
+        rollbackDeadlinesNanos.remove(outcome.key());
         draft.recordOutcome(outcome);
     }
 }

@@ -17,7 +17,10 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Builds the indexes that have no active dataflow when a leadership starts, as after an upgrade or a forced recovery. */
+/**
+ * Builds the indexes that have no active dataflow when a leadership starts, as after an upgrade or a forced recovery, or
+ * that a rollback has restored without one.
+ */
 public final class MissingDataflows {
     private static final long MIN_BACKOFF_NANOS = SECONDS.toNanos(1);
     private static final long MAX_BACKOFF_NANOS = MINUTES.toNanos(5);
@@ -47,6 +50,10 @@ public final class MissingDataflows {
     }
 
     void startBuilds() {
+        for (int indexId : builds.pollDeferredIndexIds()) {
+            attempts.removeIf(attempt -> attempt.indexId() == indexId);
+            attempts.add(new Attempt(indexId, draft.loop().nowNanos(), MIN_BACKOFF_NANOS));
+        }
         // Waits for every shard's position, because the first cut of a restarted history is empty.
         if (attempts.isEmpty() || Longs.min(draft.latestCut().indexes()) == 0) {
             return;
