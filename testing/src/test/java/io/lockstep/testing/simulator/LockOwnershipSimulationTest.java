@@ -87,7 +87,6 @@ class LockOwnershipSimulationTest extends ScriptedSimulationBase {
         runForSeconds(60);
         String result = other.query("INSERT INTO lines VALUES (9, 1) RETURNING k");
 
-        knownBug.expectFailure("ERROR 55P03");
         assertThat(result).isEqualTo("9");
     }
 
