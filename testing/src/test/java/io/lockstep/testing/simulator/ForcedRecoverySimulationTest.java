@@ -7,11 +7,13 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.simulation.SeedRunner;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
+import io.lockstep.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,6 +24,9 @@ class ForcedRecoverySimulationTest {
     private static final List<Role> ALL_ROLES = List.of(Role.values());
     private static final List<Role> DATA_ROLES = List.of(Role.SHARD, Role.PROJECTOR, Role.VIEW, Role.GATEWAY);
     private static final Duration SETTLING_TIME = Duration.ofSeconds(30);
+
+    @RegisterExtension
+    final KnownBug knownBug = new KnownBug();
 
     @Test
     void replicasThatTheStalePlacementOmitsAreKept() {
@@ -130,6 +135,28 @@ class ForcedRecoverySimulationTest {
             assertThat(cluster.executeWithRetries("SELECT count(*) FROM orders"))
                     .containsExactly("2");
         });
+    }
+
+    @Test
+    void indexWhoseDropWasLostMatchesTheRows() {
+        try (var _ = SimulationLogFilter.install()) {
+            SimulatedCluster cluster = startWithOneDataNode(1);
+            cluster.executeSql(3, "CREATE TABLE lines (k int, i int, v int, PRIMARY KEY (k, i))");
+            cluster.executeSql(3, "CREATE INDEX by_value ON lines (k, v)");
+            cluster.executeSql(3, "INSERT INTO lines VALUES (1, 1, 9)");
+            cluster.simulation().runFor(SETTLING_TIME);
+            cluster.simulation().node(2).crash();
+            cluster.simulation().runFor(SETTLING_TIME);
+            cluster.executeSql(3, "DROP INDEX by_value");
+            cluster.executeSql(3, "UPDATE lines SET v = 10 WHERE k = 1");
+            cluster.stopAndLoseNodes(LOST_NODE_IDS);
+            cluster.startNodesAndWait();
+            assertThat(cluster.executeWithRetries("SELECT v FROM lines")).containsExactly("10");
+            List<String> matches = cluster.executeWithRetries("SELECT i FROM lines WHERE k = 1 AND v = 10");
+
+            knownBug.expectFailure("rows in the index");
+            assertThat(matches).as("rows in the index").containsExactly("1");
+        }
     }
 
     @Test

@@ -7,17 +7,22 @@ import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.simulation.SeedRunner;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
+import io.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Processes that must not take part in a cluster, although they have its secret. */
 class NodeIdentitySimulationTest {
     private static final ClusterSettings SETTINGS = new ClusterSettings(4, 3, 1, 0, 1, 2, 300);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    @RegisterExtension
+    final KnownBug knownBug = new KnownBug();
 
     @Test
     void seedWithTheDirectoryOfAnotherClusterStopsAndChangesNothing() {
@@ -96,6 +101,27 @@ class NodeIdentitySimulationTest {
 
             cluster.startNodesAndWait();
             assertThat(cluster.executeSql(0, "SELECT count(*) FROM orders")).containsExactly("0");
+        }
+    }
+
+    @Test
+    void emptySoleSeedRejoinsAfterItWasDeclaredDead() throws IOException {
+        Simulation simulation = new Simulation(1);
+        SimulatedCluster cluster = new SimulatedCluster(simulation, 4, SETTINGS);
+        cluster.useSoleSeed();
+        simulation.node(0).disk().open(ClusterBootstrap.CREATION_MARKER).close();
+        try (var _ = SimulationLogFilter.install()) {
+            cluster.startNodesAndWait();
+            cluster.executeSql(0, "ALTER SYSTEM SET dead_node_timeout_seconds = 10");
+            simulation.runFor(TIMEOUT);
+            simulation.node(0).crash();
+            simulation.node(0).restoreStorage(SimulatedNode.StorageImage.EMPTY);
+            simulation.runFor(TIMEOUT.multipliedBy(3));
+            cluster.startNode(0);
+            simulation.runFor(TIMEOUT.multipliedBy(2));
+
+            knownBug.expectFailure("the seed accepts clients");
+            assertThat(cluster.acceptsClients(0)).as("the seed accepts clients").isTrue();
         }
     }
 
