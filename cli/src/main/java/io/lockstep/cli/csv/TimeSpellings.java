@@ -11,7 +11,7 @@ final class TimeSpellings {
 
     private static final Pattern HYPHEN_AFTER_DATE =
             Pattern.compile("(" + OPTIONAL_WEEKDAY + "(?>\\d{8}|\\w++[-/., ]++\\w++[-/., ]++\\d++))\\s*+-\\s*+(\\d.*)");
-    private static final Pattern WESTERN_OFFSET = Pattern.compile("(?:0\\d|1[0-2]):[03]0");
+    private static final Pattern WESTERN_OFFSET = Pattern.compile("(?:0\\d|1[0-2]):?[03]0");
     private static final Pattern CLOCK_TIME = Pattern.compile("\\d{1,2}:|\\d{4}");
     private static final Pattern DECIMAL_COMMA = Pattern.compile("(:\\d{1,2}),(?=\\d)");
     private static final Pattern NAMED_OFFSET = Pattern.compile("(?i)(?<=[\\d\\s])([a-z]{3,5}) ?([+-]\\d[\\d:]{0,4})$");
@@ -24,8 +24,8 @@ final class TimeSpellings {
         if (!parts.matches()) {
             return text;
         }
-        // XML Schema does write a date with an offset as 2024-01-31-05:00.
-        boolean mayBeOffset = text.indexOf('-') == "yyyy".length()
+        // XML Schema does write a date with an offset as 2024-01-31-05:00. A hyphen that follows a space may be a sign.
+        boolean mayBeOffset = (text.indexOf('-') == "yyyy".length() || text.startsWith(" -", parts.start(2) - 2))
                 && WESTERN_OFFSET.matcher(parts.group(2)).matches();
         checkUnambiguous(
                 !mayBeOffset && CLOCK_TIME.matcher(parts.group(2)).lookingAt(),

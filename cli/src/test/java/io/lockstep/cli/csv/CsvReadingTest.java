@@ -123,7 +123,14 @@ class CsvReadingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"2024-01-31-05:00", "31.01.2024-10", "2024-01-31 10:00 CET+1"})
+    @ValueSource(
+            strings = {
+                "2024-01-31-05:00",
+                "2024-01-31 -0500",
+                "31 Jan 2024 -05:00",
+                "31.01.2024-10",
+                "2024-01-31 10:00 CET+1"
+            })
     void refusesAnAmbiguousOffset(String text) {
         assertThatThrownBy(() -> readValues(SqlType.TIMESTAMPTZ, "", text))
                 .hasMessageContainingAll("ambiguous", "offset");
