@@ -8,6 +8,6 @@
 
 **Fix.** It skips at most half of the remaining values. It now also advances a sequence whose first use was lost, which repeated its values.
 
-**Cost.** The lost entries may have used more than that. The manual says to use `setval` then.
+**Cost.** The lost entries may have used more than that, so [shard nodes store the counters](forced-recovery-stale-schema.md) too.
 
 **Test.** `ForcedRecoverySimulationTest.boundedSequenceContinuesWithUnusedValues`.

@@ -6,10 +6,7 @@
 
 **Cause.** Rows store values by ordinal. `HistoryRestart` skipped catalog ids, but not ordinals.
 
-**Fix.** A shard node stores the column count of each table in its identity file, as soon as the metadata arrives. The recovery pads each
-table with dropped columns up to the highest count among the survivors. Skipping a fixed number instead would widen every later row.
-
-**Cost.** Shard nodes rewrite that file when a column count changes. Row writes do not wait for it, so a count can still be missing if every
-surviving shard node stops before that write ends, and the controller entry is lost too.
+**Fix.** The recovery [adopts the survivors' newest catalog](forced-recovery-stale-schema.md), so the column is no longer lost. A first fix
+stored only column counts, without waiting for them, and padded each table with dropped columns.
 
 **Test.** `ForcedRecoverySimulationTest.newColumnDoesNotShowTheValuesOfALostOne`.

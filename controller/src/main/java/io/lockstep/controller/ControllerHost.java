@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lockstep.controller.feed.ClusterIdentity;
 import io.lockstep.controller.feed.ClusterMember;
 import io.lockstep.controller.feed.FeedMessage;
+import io.lockstep.controller.state.SequenceCheckpoint;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
@@ -13,6 +14,7 @@ import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Address;
@@ -36,6 +38,7 @@ public final class ControllerHost {
     private final NodeRuntime runtime;
     private final SurvivorDiscovery discovery;
     private final ControllerReplica replica;
+    private final SchemaRecorder schemaRecorder;
     private final ClusterMember member;
     private final RpcEndpoint rpc;
 
@@ -63,6 +66,7 @@ public final class ControllerHost {
         ReplicationHost replication = replicationHosts.getFirst();
         this.runtime = runtime;
         this.rpc = RpcEndpoint.bind(runtime.network(), Service.CONTROLLER.addressOn(runtime.nodeId()), this::onRequest);
+        this.schemaRecorder = new SchemaRecorder(rpc.endpoint().loop(), runtime.disk());
         this.discovery = new SurvivorDiscovery(runtime, rpc, replicationHosts, bootstrap, descriptor, identity);
         this.replica = new ControllerReplica(
                 runtime, replication, rpc, bootstrap, discovery, mayCreateCluster(runtime, bootstrap, identity));
@@ -76,6 +80,7 @@ public final class ControllerHost {
             statusReporter()
                     .addCaughtUpCondition(new UpgradeReadiness(rpc.endpoint().loop(), clusterView())::isReady);
             onJoined.accept(this);
+            startSchemaRecorder(descriptor);
         });
         member.setIdentityListener(this::followPlacement);
         // The controller must run before any metadata can arrive, so its first start relies on local knowledge.
@@ -144,6 +149,12 @@ public final class ControllerHost {
         return true;
     }
 
+    private void startSchemaRecorder(NodeDescriptor descriptor) {
+        if (descriptor.roles().contains(Role.SHARD)) {
+            schemaRecorder.start(member);
+        }
+    }
+
     /** With an old disk or stale metadata this node may be a member without knowing it, and peers wait for its reply. */
     private void scheduleMembershipCheck(List<Integer> storedVoters) {
         rpc.endpoint().loop().schedule(MEMBERSHIP_CHECK_INTERVAL_NANOS, () -> {
@@ -188,8 +199,17 @@ public final class ControllerHost {
 
     private void onRequest(Address sender, Message request, Consumer<Message> responder) {
         if (request instanceof SurvivorDiscovery.InventoryRequest inventoryRequest) {
-
-            discovery.answerRequest(sender.nodeId(), inventoryRequest, findMetadata(), member.hasJoined(), responder);
+            discovery.answerRequest(
+                    sender.nodeId(),
+                    inventoryRequest,
+                    findMetadata(),
+                    schemaRecorder.findSchema(),
+                    member.hasJoined(),
+                    responder);
+            return;
+        }
+        if (request instanceof SequenceCheckpoint checkpoint) {
+            schemaRecorder.recordCheckpoint(checkpoint);
             return;
         }
         if (request instanceof FeedMessage.Join join && join.clusterId() != 0) {

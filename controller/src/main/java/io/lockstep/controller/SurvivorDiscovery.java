@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.controller.feed.ClusterIdentity;
 import io.lockstep.controller.state.HistoryRestart;
+import io.lockstep.controller.state.StoredSchema;
 import io.lockstep.controller.state.Survivors;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
@@ -20,7 +21,6 @@ import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -50,7 +50,7 @@ final class SurvivorDiscovery {
     record Inventory(
             NodeDescriptor node,
             List<StoredLog> logs,
-            Map<Integer, Integer> columnCountsByTableId,
+            @Nullable StoredSchema schema,
             long metadataVersion,
             long historyNumber,
             List<NodeDescriptor> knownNodes,
@@ -124,6 +124,7 @@ final class SurvivorDiscovery {
             int requesterId,
             InventoryRequest request,
             @Nullable ClusterMetadata metadata,
+            @Nullable StoredSchema schema,
             boolean hasJoined,
             Consumer<Message> responder) {
         addNode(requesterId);
@@ -133,17 +134,16 @@ final class SurvivorDiscovery {
                                 .getBestPosition(GroupPlacement.CONTROLLER_GROUP_ID)
                                 .isAtLeast(request.controllerPosition()));
         boolean omitsRequester = isTooLate && !hasJoined && !survivors.contains(requesterId);
-        Map<Integer, Integer> columnCounts = identity == null ? Map.of() : identity.columnCountsByTableId();
         collectLogs(
                 0,
                 new ArrayList<>(),
                 logs -> responder.accept(
                         metadata == null
-                                ? new Inventory(descriptor, logs, columnCounts, 0, 0, List.of(), omitsRequester)
+                                ? new Inventory(descriptor, logs, schema, 0, 0, List.of(), omitsRequester)
                                 : new Inventory(
                                         descriptor,
                                         logs,
-                                        columnCounts,
+                                        schema,
                                         metadata.version(),
                                         HistoryRestart.getHistoryNumber(metadata),
                                         metadata.nodes().values().stream()
@@ -203,7 +203,7 @@ final class SurvivorDiscovery {
             runtime.halt(new IllegalStateException(HistoryRestart.describeOmittedNode(runtime.nodeId())));
             return;
         }
-        survivors.add(inventory.node(), inventory.logs(), inventory.columnCountsByTableId());
+        survivors.add(inventory.node(), inventory.logs(), inventory.schema());
         if (newestInventory == null || inventory.metadataVersion() > newestInventory.metadataVersion()) {
             newestInventory = inventory;
             inventory.knownNodes().forEach(this::setPeerAddress);

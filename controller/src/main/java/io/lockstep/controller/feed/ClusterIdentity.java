@@ -11,8 +11,6 @@ import io.lockstep.runtime.PeerAdmission.Registration;
 import io.lockstep.runtime.codec.RecordFiles;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param peerAddress the address from which this data directory last joined, or null if an earlier release wrote it
  * @param metadataVersion a version of the metadata that has these addresses
  * @param historyNumber see {@link HistoryRestart#getHistoryNumber}
- * @param columnCountsByTableId tells a forced recovery how wide the stored rows may be
  */
 public record ClusterIdentity(
         long clusterId,
@@ -30,18 +27,11 @@ public record ClusterIdentity(
         List<NodeDescriptor> controllerHosts,
         @Nullable String peerAddress,
         long metadataVersion,
-        long historyNumber,
-        Map<Integer, Integer> columnCountsByTableId) {
+        long historyNumber) {
     private static final String DIRECTORY = "cluster";
     private static final String FILE_NAME = "identity";
 
-    public ClusterIdentity {
-        // Earlier releases stored none.
-        columnCountsByTableId = Objects.requireNonNullElse(columnCountsByTableId, Map.of());
-    }
-
-    static ClusterIdentity create(
-            NodeDescriptor node, ClusterMetadata metadata, Map<Integer, Integer> columnCountsByTableId) {
+    static ClusterIdentity create(NodeDescriptor node, ClusterMetadata metadata) {
         List<NodeDescriptor> hosts = metadata.controller().hostNodeIds().stream()
                 .map(hostId -> requireNonNull(metadata.nodes().get(hostId)).descriptor())
                 .toList();
@@ -52,8 +42,7 @@ public record ClusterIdentity(
                 hosts,
                 node.peerAddress(),
                 metadata.version(),
-                HistoryRestart.getHistoryNumber(metadata),
-                columnCountsByTableId);
+                HistoryRestart.getHistoryNumber(metadata));
     }
 
     /** Returns whether {@code stored} differs at most in its {@code metadataVersion}, which is not worth a write. */
@@ -66,8 +55,7 @@ public record ClusterIdentity(
                         controllerHosts,
                         peerAddress,
                         stored.metadataVersion,
-                        historyNumber,
-                        columnCountsByTableId));
+                        historyNumber));
     }
 
     /** Tells {@code admission} the stored addresses. A directory that has moved to {@code ownAddress} registers anew. */

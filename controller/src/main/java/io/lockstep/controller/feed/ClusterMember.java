@@ -9,7 +9,6 @@ import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.MutableClusterView;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ReplicaProgress;
-import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Address;
@@ -20,11 +19,10 @@ import io.lockstep.runtime.PeerAdmission;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,8 +45,6 @@ public final class ClusterMember {
     private volatile @Nullable Session session;
     private @Nullable ClusterIdentity storedIdentity;
     private Runnable identityListener = () -> {};
-    private Map<Integer, Integer> columnCountsByTableId = Map.of();
-    private long countedCatalogVersion;
     private boolean savingIdentity;
     private int joinAttemptCount;
     private long predecessor;
@@ -98,6 +94,11 @@ public final class ClusterMember {
     /** Runs {@code listener} on lane 0 after each write of the identity file. */
     public void setIdentityListener(Runnable listener) {
         identityListener = listener;
+    }
+
+    /** Sets the source of {@link NodeStatus#unstoredCutCount}, which is called on lane 0. */
+    public void setUnstoredCutCounter(LongSupplier counter) {
+        getSession().reporter().setUnstoredCutCounter(counter);
     }
 
     /** Also sends joins to {@code nodeIds}, whose addresses the network knows. */
@@ -262,16 +263,7 @@ public final class ClusterMember {
     }
 
     private ClusterIdentity createIdentity() {
-        ClusterMetadata metadata = clusterView().metadata();
-        if (descriptor.roles().contains(Role.SHARD) && metadata.catalog().version() != countedCatalogVersion) {
-            countedCatalogVersion = metadata.catalog().version();
-            columnCountsByTableId = new TreeMap<>();
-            metadata.catalog()
-                    .tables()
-                    .forEach(table -> columnCountsByTableId.put(
-                            table.id(), table.columns().size()));
-        }
-        return ClusterIdentity.create(descriptor, metadata, columnCountsByTableId);
+        return ClusterIdentity.create(descriptor, clusterView().metadata());
     }
 
     private void saveIdentity() {

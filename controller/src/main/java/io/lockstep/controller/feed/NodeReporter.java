@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Collects the status of the local roles, and passes committed shard positions to the reporter of their lane. */
@@ -30,6 +31,7 @@ final class NodeReporter implements StatusReporter {
     private final ClusterView view;
     private final List<GroupReporter> groupReporters;
     private final CatchUpTracker catchUp;
+    private LongSupplier unstoredCutCounter = () -> 0;
     private long statusSequence;
 
     /** Takes the node's replication hosts in the order of their shard lanes. */
@@ -75,6 +77,10 @@ final class NodeReporter implements StatusReporter {
         caughtUpConditions.add(condition);
     }
 
+    void setUnstoredCutCounter(LongSupplier counter) {
+        unstoredCutCounter = counter;
+    }
+
     boolean isCaughtUp() {
         return catchUp.isCaughtUp() && haveRolesRecovered();
     }
@@ -117,7 +123,8 @@ final class NodeReporter implements StatusReporter {
                 cutNumber,
                 isComplete,
                 replicas.get(),
-                loopDelayNanos);
+                loopDelayNanos,
+                unstoredCutCounter.getAsLong());
     }
 
     /** Returns the age of the oldest cut that a local replica of an active view has not applied. Thread-safe. */

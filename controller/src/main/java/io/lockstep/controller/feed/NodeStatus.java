@@ -10,6 +10,7 @@ import java.util.List;
  * @param cutNumber the latest cut that the node's feed has published
  * @param isComplete whether {@code replicas} has all replicas of the node, or only those of building dataflows
  * @param loopDelayNanos how long a task has recently waited for the node's event loops, on average
+ * @param unstoredCutCount how many cuts up to {@code cutNumber} may have a catalog that this shard node is still storing
  */
 public record NodeStatus(
         int nodeId,
@@ -19,4 +20,5 @@ public record NodeStatus(
         long cutNumber,
         boolean isComplete,
         List<ReplicaProgress> replicas,
-        long loopDelayNanos) {}
+        long loopDelayNanos,
+        long unstoredCutCount) {}

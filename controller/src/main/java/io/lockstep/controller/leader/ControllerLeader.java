@@ -65,6 +65,7 @@ public final class ControllerLeader {
     private final CommandResponses responses;
     private final FreshCutRounds freshCuts;
     private final StatusQueries queries;
+    private final SequenceCheckpoints sequenceCheckpoints;
     private final DeadlockDetector deadlocks;
 
     /** Takes over {@code committed}, which includes the whole log. {@code log} proposes an entry. */
@@ -102,6 +103,7 @@ public final class ControllerLeader {
         responses = new CommandResponses(draft, nodes);
         freshCuts = new FreshCutRounds(rpc, draft);
         queries = new StatusQueries(committed, nodes);
+        sequenceCheckpoints = new SequenceCheckpoints(endpoint, draft, committed);
         deadlocks = new DeadlockDetector(endpoint.loop());
         announceLeadership();
         draft.schedule(TICK_NANOS, this::tick);
@@ -153,6 +155,7 @@ public final class ControllerLeader {
     public void onCommitted(ControllerEntry.Update update) {
         List<MetadataDelta> deltas = update.delta() == null ? List.of() : List.of(update.delta());
         publisher.publish(committed.metadata(), deltas, committed.cuts().latestCut(), 0);
+        sequenceCheckpoints.onCommitted(update);
         draft.onEntryCommitted();
     }
 

@@ -161,7 +161,8 @@ public final class NodeTracker {
     boolean haveLiveNodesReached(long cutNumber) {
         for (ClusterNode node : metadata.current().nodes().values()) {
             IndexedStatus latest = getObservation(node.nodeId()).latest;
-            if (node.isLive() && (latest == null || latest.status.cutNumber() < cutNumber)) {
+            if (node.isLive()
+                    && (latest == null || latest.status.cutNumber() - latest.status.unstoredCutCount() < cutNumber)) {
                 return false;
             }
         }

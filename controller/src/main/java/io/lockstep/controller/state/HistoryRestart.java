@@ -5,7 +5,6 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.sql.catalog.Catalog;
-import io.lockstep.sql.catalog.CatalogObject;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,12 +44,9 @@ public final class HistoryRestart {
                         nodes.putIfAbsent(node.nodeId(), new ClusterNode(node, 0, ClusterNode.Liveness.DOWN, false)));
         lostNodeIds.forEach(
                 nodeId -> nodes.computeIfPresent(nodeId, (_, node) -> node.withLiveness(ClusterNode.Liveness.DEAD)));
-        Catalog catalog = old.catalog()
-                .withVersion(old.catalog().version() + SKIPPED_IDS)
-                .reserveIds(SKIPPED_IDS)
-                .withDefinitions(old.catalog().tables().stream()
-                        .<CatalogObject>map(table -> table.padWithDroppedColumns(survivors.getColumnCount(table.id())))
-                        .toList());
+        Catalog recovered = CatalogRecovery.recoverCatalog(state, survivors);
+        Catalog catalog =
+                recovered.withVersion(recovered.version() + SKIPPED_IDS).reserveIds(SKIPPED_IDS);
         long cutNumber = (state.cuts().latestCut().number() / SKIPPED_CUTS + 2) * SKIPPED_CUTS;
         ClusterMetadata metadata = new ClusterMetadata(
                 old.clusterId(),
@@ -66,17 +62,22 @@ public final class HistoryRestart {
                 Cut.createEmpty(
                         cutNumber, catalog.version(), state.cuts().latestCut().timeMicros(), old.shardCount()));
         List<LedgerRecord> counters = new ArrayList<>();
-        counters.add(advanceCounter(state, LedgerRecord.Counter.DATAFLOW_IDS, Long.MAX_VALUE));
+        counters.add(advanceCounter(state, survivors, LedgerRecord.Counter.DATAFLOW_IDS, Long.MAX_VALUE));
         catalog.listRetained(Catalog::sequences)
-                .forEach(sequence -> counters.add(advanceCounter(state, sequence.id(), sequence.countValues())));
+                .forEach(sequence ->
+                        counters.add(advanceCounter(state, survivors, sequence.id(), sequence.countValues())));
         return new ControllerEntry.RestartHistory(metadata, counters);
     }
 
-    /** Skips at most half of the values that are left below {@code limit}. Lost entries may have been the first use. */
-    private static LedgerRecord advanceCounter(ControllerState state, int counterId, long limit) {
+    /** Returns how far a counter at {@code nextValue} advances: by at most half of the values left below {@code limit}. */
+    public static long countSkippedValues(long nextValue, long limit) {
+        return Math.clamp(LongMath.saturatedSubtract(limit, nextValue) / 2, 0, SKIPPED_IDS);
+    }
+
+    /** Lost entries may have been the first use. */
+    private static LedgerRecord advanceCounter(ControllerState state, Survivors survivors, int counterId, long limit) {
         LedgerRecord.Counter counter = state.ledger().find(LedgerRecord.Counter.class, counterId);
-        long nextValue = counter == null ? 0 : counter.nextValue();
-        return new LedgerRecord.Counter(
-                counterId, nextValue + Math.clamp(LongMath.saturatedSubtract(limit, nextValue) / 2, 0, SKIPPED_IDS));
+        long nextValue = survivors.getMaxCallCount(counterId, counter == null ? 0 : counter.nextValue());
+        return new LedgerRecord.Counter(counterId, nextValue + countSkippedValues(nextValue, limit));
     }
 }

@@ -1,33 +1,45 @@
 package io.lockstep.controller.state;
 
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.Membership;
 import io.lockstep.replication.StoredLog;
+import io.lockstep.sql.catalog.Catalog;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** The nodes that take part in a forced recovery, and the logs that they store. */
+/** The nodes that take part in a forced recovery, and the logs and schemas that they store. */
 public final class Survivors {
     private final Map<Integer, NodeDescriptor> nodes = new TreeMap<>();
     private final Map<Integer, StoredLog> bestLogsByGroupId = new TreeMap<>();
     private final SetMultimap<Integer, Integer> holderIdsByGroupId = LinkedHashMultimap.create();
+    private final TreeMap<Long, Catalog> catalogsByVersion = new TreeMap<>();
+    private final Map<Integer, StoredSchema> schemasByNodeId = new TreeMap<>();
+    private final Table<Integer, Integer, LogPosition> positionsByGroupAndNodeId = TreeBasedTable.create();
 
-    private final Map<Integer, Integer> columnCountsByTableId = new HashMap<>();
-
-    public void add(NodeDescriptor node, List<StoredLog> logs, Map<Integer, Integer> columnCounts) {
-        columnCounts.forEach((tableId, count) -> columnCountsByTableId.merge(tableId, count, Math::max));
+    public void add(NodeDescriptor node, List<StoredLog> logs, @Nullable StoredSchema schema) {
+        if (schema != null) {
+            // Most survivors have the same catalog, which may be large.
+            Catalog catalog = catalogsByVersion.computeIfAbsent(schema.catalog().version(), _ -> schema.catalog());
+            schemasByNodeId.put(
+                    node.nodeId(),
+                    new StoredSchema(catalog, schema.checkedTablesById(), schema.callCountsBySequenceId()));
+        }
         nodes.put(node.nodeId(), node);
         for (StoredLog log : logs) {
             bestLogsByGroupId.merge(
@@ -36,6 +48,7 @@ public final class Survivors {
             if (log.groupId() == GroupPlacement.CONTROLLER_GROUP_ID
                     || node.roles().contains(Role.SHARD)) {
                 holderIdsByGroupId.put(log.groupId(), node.nodeId());
+                positionsByGroupAndNodeId.put(log.groupId(), node.nodeId(), log.lastPosition());
             }
         }
     }
@@ -62,9 +75,33 @@ public final class Survivors {
                 .toList();
     }
 
-    /** Returns the most columns that a survivor has seen in {@code tableId}, or 0. */
-    int getColumnCount(int tableId) {
-        return columnCountsByTableId.getOrDefault(tableId, 0);
+    @Nullable
+    Catalog findNewestCatalog() {
+        return catalogsByVersion.isEmpty()
+                ? null
+                : catalogsByVersion.lastEntry().getValue();
+    }
+
+    /** Returns, for each shard, the newest schema among the nodes with its best log. */
+    List<StoredSchema> listSchemasOfBestLogs() {
+        return positionsByGroupAndNodeId.rowMap().entrySet().stream()
+                .filter(group -> group.getKey() != GroupPlacement.CONTROLLER_GROUP_ID)
+                .flatMap(group ->
+                        Maps.filterValues(group.getValue(), getBestPosition(group.getKey())::equals).keySet().stream()
+                                .map(schemasByNodeId::get)
+                                .filter(Objects::nonNull)
+                                .max(Comparator.comparingLong(
+                                        schema -> schema.catalog().version()))
+                                .stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the highest of {@code loggedCount} and the stored call counts of {@code sequenceId}. */
+    long getMaxCallCount(int sequenceId, long loggedCount) {
+        return schemasByNodeId.values().stream()
+                .mapToLong(schema -> schema.callCountsBySequenceId().getOrDefault(sequenceId, loggedCount))
+                .reduce(loggedCount, Math::max);
     }
 
     Collection<NodeDescriptor> listNodes() {

@@ -146,7 +146,8 @@ public final class CatalogUndo {
         return new CatalogChange.Undo(changes);
     }
 
-    private static Table removeAddedConstraints(Table original, Table changed, Table current) {
+    /** Returns {@code current} without the constraints that {@code changed} has and {@code original} lacks. */
+    public static Table removeAddedConstraints(Table original, Table changed, Table current) {
         List<TableColumn> columns = new ArrayList<>(current.columns());
         for (int i = 0; i < changed.columns().size(); i++) {
             boolean wasNotNull =
@@ -167,7 +168,11 @@ public final class CatalogUndo {
                 current.primaryKey(),
                 removeAdded(original.checks(), changed.checks(), current.checks(), Function.identity()),
                 removeAdded(original.foreignKeys(), changed.foreignKeys(), current.foreignKeys(), Function.identity()),
-                removeAdded(original.localIndexes(), changed.localIndexes(), current.localIndexes(), Index::id));
+                removeAdded(
+                        original.localIndexes(),
+                        changed.localIndexes().stream().filter(Index::isUnique).toList(),
+                        current.localIndexes(),
+                        Index::id));
     }
 
     private static <T, K> List<T> removeAdded(

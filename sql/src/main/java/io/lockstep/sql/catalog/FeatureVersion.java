@@ -22,6 +22,9 @@ public final class FeatureVersion {
     /** Corrects regular expressions, numeric roots, powers and logarithms, and truncating casts to {@code char(n)}. */
     public static final int CORRECTED_FUNCTIONS = 2;
 
+    /** The controller sends its sequence counters to the shard nodes. */
+    public static final int SEQUENCE_CHECKPOINTS = 2;
+
     /** The jsonb functions apply the limits on depth and keys to their results instead of their arguments. */
     public static final int LIMITED_JSONB_RESULTS = 2;
 

@@ -2,8 +2,6 @@ package io.lockstep.sql.catalog;
 
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SortKey;
-import io.lockstep.sql.type.SqlType;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -95,26 +93,6 @@ public record Table(
             row[i] = columns.get(i).missingValue();
         }
         return row;
-    }
-
-    /** Appends dropped columns until there are {@code columnCount}, so that no later column gets their ordinals. */
-    public Table padWithDroppedColumns(int columnCount) {
-        List<TableColumn> padded = new ArrayList<>(columns);
-        while (padded.size() < columnCount) {
-            padded.add(TableColumn.of("lost_column_" + padded.size(), SqlType.TEXT, false)
-                    .markDropped());
-        }
-        return new Table(
-                id,
-                storageId,
-                revision + padded.size() - columns.size(),
-                name,
-                List.copyOf(padded),
-                primaryKeyName,
-                primaryKey,
-                checks,
-                foreignKeys,
-                localIndexes);
     }
 
     public Table withStorageId(int newStorageId) {

@@ -7,13 +7,11 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.simulation.SeedRunner;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
-import io.lockstep.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,9 +22,6 @@ class ForcedRecoverySimulationTest {
     private static final List<Role> ALL_ROLES = List.of(Role.values());
     private static final List<Role> DATA_ROLES = List.of(Role.SHARD, Role.PROJECTOR, Role.VIEW, Role.GATEWAY);
     private static final Duration SETTLING_TIME = Duration.ofSeconds(30);
-
-    @RegisterExtension
-    final KnownBug knownBug = new KnownBug();
 
     @Test
     void replicasThatTheStalePlacementOmitsAreKept() {
@@ -154,7 +149,6 @@ class ForcedRecoverySimulationTest {
             assertThat(cluster.executeWithRetries("SELECT v FROM lines")).containsExactly("10");
             List<String> matches = cluster.executeWithRetries("SELECT i FROM lines WHERE k = 1 AND v = 10");
 
-            knownBug.expectFailure("rows in the index");
             assertThat(matches).as("rows in the index").containsExactly("1");
         }
     }

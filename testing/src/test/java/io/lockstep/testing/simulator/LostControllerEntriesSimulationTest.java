@@ -2,77 +2,183 @@ package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ControllerCommand;
+import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.Role;
-import io.lockstep.shard.change.StorageKeys;
-import io.lockstep.storage.KeyCodec;
-import io.lockstep.storage.StateStore;
-import io.lockstep.storage.StateStoreFactory;
-import java.util.ArrayList;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.simulation.SimulatedNetwork;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A forced recovery loses the newest controller entries, while all rows survive on a node without that role. */
+/** A forced recovery continues from a controller log and from shard logs that end at different schema versions. */
 class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
     private static final int DATA_NODE_ID = 3;
     private static final List<Role> DATA_ROLES = List.of(Role.SHARD, Role.PROJECTOR, Role.VIEW, Role.GATEWAY);
 
     @Test
-    void rowsWrittenAfterALostTruncateStayOnDisk() {
-        executeAndForceRecovery("TRUNCATE orders", "INSERT INTO orders (amount) SELECT 20 FROM generate_series(1, 5)");
-        runForSeconds(Integer.getInteger("tmp.wait", 90));
-        int rowCount = stopDataNodeAndCountStoredRows();
+    void rowsWrittenAfterALostTruncateAreRead() {
+        startWithStaleController()
+                .execute("TRUNCATE orders", "INSERT INTO orders (amount) SELECT 20 FROM generate_series(1, 5)");
+        ScriptedSession session = forceRecovery();
+        // Longer than the delay after which shards delete the rows that the catalog omits.
+        runForSeconds(90);
 
-        // Only the row from before the TRUNCATE remains.
-        knownBug.expectIntermittentFailure("actual: 1 to be greater");
-        assertThat(rowCount).isGreaterThanOrEqualTo(5);
+        assertThat(session.query("SELECT count(*), sum(amount) FROM orders")).isEqualTo("5,100");
     }
 
     @Test
-    void sequenceRepeatsNoValueIfOverHalfOfItsRangeWasLost() {
-        ScriptedSession session =
-                executeAndForceRecovery("INSERT INTO orders (amount) SELECT 20 FROM generate_series(1, 24000)");
-        int maxId = session.queryInt("SELECT max(id) FROM orders");
-        int nextId = session.queryInt("SELECT nextval('orders_id_seq')");
+    void relaxedConstraintsAndTypesStayRelaxed() {
+        startWithStaleController(
+                        "CREATE TABLE lines (k int, i int, code varchar(2) NOT NULL, v int, PRIMARY KEY (k, i),"
+                                + " CONSTRAINT is_unique UNIQUE (k, v), CONSTRAINT is_positive CHECK (v > 0))")
+                .execute(
+                        "ALTER TABLE lines DROP CONSTRAINT is_unique",
+                        "ALTER TABLE lines DROP CONSTRAINT is_positive",
+                        "ALTER TABLE lines ALTER code DROP NOT NULL",
+                        "ALTER TABLE lines ALTER code TYPE varchar(9)",
+                        "ALTER TABLE lines ALTER v TYPE bigint",
+                        "INSERT INTO lines VALUES (1, 1, NULL, -5000000000), (1, 2, 'longer', -5000000000)");
+        ScriptedSession session = forceRecovery();
 
-        knownBug.expectFailure("to be greater than");
-        assertThat(nextId).isGreaterThan(maxId);
+        assertThat(session.queryInt("SELECT count(*) FROM lines WHERE k = 1 AND v = -5000000000"))
+                .isEqualTo(2);
+        session.execute("INSERT INTO lines SELECT k, i + 2, code, v FROM lines WHERE k = 1");
     }
 
-    /** Runs {@code statements} while node 2 is down, recovers from its controller log, and returns a new session. */
-    private ScriptedSession executeAndForceRecovery(String... statements) {
+    /** The count exceeds the number of changes after which a node rewrites its whole catalog. */
+    @Test
+    void tablesWhoseCreationWasLostKeepTheirRowsAndConstraints() {
+        ScriptedSession session = startWithStaleController();
+        for (int index = 0; index < 70; index++) {
+            session.execute("CREATE TABLE t%d (id int PRIMARY KEY)".formatted(index));
+        }
+        session.execute("DROP TABLE t0", "INSERT INTO t69 VALUES (7)", "ALTER TABLE t69 ADD CHECK (id > 0)");
+        session = forceRecovery();
+
+        assertThat(session.queryInt("SELECT count(*) FROM pg_tables WHERE tablename LIKE 't%'"))
+                .isEqualTo(69);
+        assertThat(session.queryInt("SELECT id FROM t69")).isEqualTo(7);
+        assertThat(session.query("INSERT INTO t69 VALUES (-1)")).contains("23514");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO orders (amount) SELECT 20 FROM generate_series(1, 24000)",
+                "INSERT INTO orders SELECT setval('orders_id_seq', 30000), 20"
+            })
+    void sequenceRepeatsNoValueIfOverHalfOfItsRangeWasLost(String statement) {
+        startWithStaleController().execute(statement);
+        ScriptedSession session = forceRecovery();
+
+        assertThat(session.queryInt("SELECT nextval('orders_id_seq')"))
+                .isGreaterThan(session.queryInt("SELECT max(id) FROM orders"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void constraintThatWasNotCheckedIsRemoved(boolean isControllerStale) {
+        ScriptedSession session = isControllerStale ? startWithStaleController() : startWithOneDataNode();
+        AtomicBoolean isHeld = new AtomicBoolean(true);
+        AtomicBoolean hasSentChange = new AtomicBoolean();
+        simulation.network().setInterceptor((_, _, message) -> {
+            if (message instanceof RpcEndpoint.Request request
+                    && request.body() instanceof ControllerMessage.Execute execute) {
+                boolean isChange = execute.command() instanceof ControllerCommand.ChangeCatalogTentatively;
+                hasSentChange.compareAndSet(false, isChange);
+                return isChange && !isHeld.get() ? message : null;
+            }
+            return message;
+        });
+        session.sendQuery("ALTER TABLE orders ADD CHECK (amount > 0)");
+        simulation.runUntil(hasSentChange::get, Duration.ofSeconds(5));
+        ScriptedSession writer = openSession(DATA_NODE_ID);
+        writer.execute("INSERT INTO orders VALUES (1, -5)");
+        isHeld.set(false);
+        runForSeconds(5);
+        assertThat(countChecks(writer)).isOne();
+        session = forceRecovery();
+
+        assertThat(session.queryInt("SELECT min(amount) FROM orders")).isEqualTo(-5);
+        assertThat(countChecks(session)).isZero();
+    }
+
+    @Test
+    void uniqueIndexThatTheSurvivingRowsViolateIsRemoved() {
+        startCluster(4, DEFAULT_SETTINGS, id -> id == 2 ? List.of(Role.CONTROLLER) : List.of(Role.values()));
+        ScriptedSession session = openSession(0);
+        session.execute(
+                "CREATE TABLE lines (k int, i int, v int, PRIMARY KEY (k, i))",
+                "INSERT INTO lines VALUES (1, 1, 9), (1, 2, 9)");
+        runForSeconds(5);
+        simulation.node(DATA_NODE_ID).crash();
+        runForSeconds(10);
+        session.execute("DELETE FROM lines WHERE k = 1 AND i = 2", "CREATE UNIQUE INDEX ON lines (k, v)");
+        runForSeconds(5);
+        session = forceRecovery();
+
+        assertThat(session.queryInt("SELECT count(*) FROM lines WHERE k = 1 AND v = 9"))
+                .isEqualTo(2);
+        assertThat(session.execute("SELECT indexname FROM pg_indexes")).isEqualTo("lines_pkey");
+    }
+
+    @Test
+    void survivorThatGotRowsButNoMetadataReadsThem() {
+        startCluster(4, DEFAULT_SETTINGS, id -> id == 2 ? List.of(Role.CONTROLLER) : List.of(Role.values()));
+        ScriptedSession session = openSession(0);
+        session.execute("CREATE TABLE orders (id int PRIMARY KEY)", "INSERT INTO orders VALUES (1)");
+        simulation.node(2).crash();
+        simulation
+                .network()
+                .setInterceptor((sender, destination, message) ->
+                        List.of(sender, destination).contains(Service.CLUSTER_FEED.addressOn(DATA_NODE_ID))
+                                ? null
+                                : message);
+        runForSeconds(10);
+        // It takes effect, but times out if that node leads a shard.
+        session.query("TRUNCATE orders");
+        session.execute("INSERT INTO orders VALUES (2)");
+        runForSeconds(5);
+        int id = forceRecovery().queryInt("SELECT id FROM orders");
+
+        knownBug.expectFailure("expected: 2 but was: 1");
+        assertThat(id).isEqualTo(2);
+    }
+
+    private static int countChecks(ScriptedSession session) {
+        return session.queryInt("SELECT count(*) FROM pg_constraint WHERE contype = 'c'");
+    }
+
+    /** Runs {@code statements} before node 2, the controller replica that will survive, stops. */
+    private ScriptedSession startWithStaleController(String... statements) {
+        ScriptedSession session = startWithOneDataNode(statements);
+        simulation.node(2).crash();
+        runForSeconds(30);
+        return session;
+    }
+
+    private ScriptedSession startWithOneDataNode(String... statements) {
         startCluster(4, DEFAULT_SETTINGS, id -> id == DATA_NODE_ID ? DATA_ROLES : List.of(Role.CONTROLLER));
         ScriptedSession session = openSession(DATA_NODE_ID);
+        List.of(statements).forEach(session::execute);
         session.execute(
                 "SET lockstep.atomicity = 'per_key'",
                 "CREATE TABLE orders (id smallserial PRIMARY KEY, amount int)",
                 "INSERT INTO orders VALUES (0, 10)");
         runForSeconds(30);
-        simulation.node(2).crash();
-        runForSeconds(30);
-        session.execute(statements);
-        runForSeconds(5);
+        return session;
+    }
+
+    private ScriptedSession forceRecovery() {
         cluster.stopAndLoseNodes(List.of(0, 1));
+        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
         cluster.startNodesAndWait();
         runForSeconds(10);
         return openSession(DATA_NODE_ID);
-    }
-
-    private int stopDataNodeAndCountStoredRows() {
-        cluster.shutDownNode(DATA_NODE_ID);
-        simulation.runUntil(() -> !simulation.node(DATA_NODE_ID).isRunning(), SimulatedCluster.RECOVERY_TIMEOUT);
-        StateStoreFactory stores = simulation.node(DATA_NODE_ID).stateStores();
-        List<byte[]> keys = new ArrayList<>();
-        for (String name : stores.listNames()) {
-            if (!name.startsWith("shard")) {
-                continue;
-            }
-            try (StateStore store = stores.open(name)) {
-                for (int shardId = 0; shardId < cluster.shardCount(); shardId++) {
-                    byte[] prefix = StorageKeys.forRows(shardId);
-                    store.scan(prefix, KeyCodec.prefixEnd(prefix), false, (key, _) -> keys.add(key));
-                }
-            }
-        }
-        return keys.size();
     }
 }

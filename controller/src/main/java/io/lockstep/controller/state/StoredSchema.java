@@ -1,0 +1,47 @@
+package io.lockstep.controller.state;
+
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Table;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard node stores so that a forced recovery can interpret its rows without a current controller log.
+ *
+ * @param checkedTablesById earlier definitions of the tables whose rows on this node may violate a later constraint
+ * @param callCountsBySequenceId see {@link SequenceCheckpoint}
+ */
+public record StoredSchema(
+        Catalog catalog, Map<Integer, Table> checkedTablesById, Map<Integer, Long> callCountsBySequenceId) {
+    /** Returns the latest definition of {@code tableId} whose constraints hold for the node's rows. */
+    @Nullable
+    Table findCheckedTable(int tableId) {
+        return checkedTablesById.getOrDefault(tableId, catalog.findTable(tableId));
+    }
+
+    /**
+     * Returns this schema with the catalog {@code next}. A new constraint counts as checked once its transaction has
+     * released the table, and once the node has the deletions that may have preceded it.
+     */
+    public StoredSchema advanceTo(Catalog next, Map<Integer, Long> callCounts, boolean isCaughtUp) {
+        Set<Integer> tableIds = new TreeSet<>(checkedTablesById.keySet());
+        tableIds.addAll(next.listChangedIds(catalog));
+        Map<Integer, Table> checkedTables = new TreeMap<>();
+        for (int tableId : tableIds) {
+            Table checked = findCheckedTable(tableId);
+            if (checked != null && next.findTable(tableId) != null && (!isCaughtUp || isPinned(next, tableId))) {
+                checkedTables.put(tableId, checked);
+            }
+        }
+        return new StoredSchema(next, checkedTables, callCounts);
+    }
+
+    /** A provisional change needs no earlier definition, because its lock has an undo record. */
+    private static boolean isPinned(Catalog catalog, int tableId) {
+        return catalog.tableLocks().stream()
+                .anyMatch(lock -> lock.undo() == null && lock.pinnedIds().contains(tableId));
+    }
+}
