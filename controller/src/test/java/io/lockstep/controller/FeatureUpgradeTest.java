@@ -3,6 +3,7 @@ package io.lockstep.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableMap;
 import io.lockstep.controller.ControllerCluster.Result;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.runtime.VersionRange;
@@ -27,7 +28,7 @@ class FeatureUpgradeTest {
     private static final VersionRange NEXT_RELEASE = new VersionRange(FeatureVersion.LATEST, NEXT_VERSION);
     private static final String NEW_MEANING = "SELECT id + 2 AS id FROM t";
 
-    private final ControllerCluster cluster = new ControllerCluster(1, 3);
+    private ControllerCluster cluster = new ControllerCluster(1, 3);
 
     @BeforeEach
     void createViews() {
@@ -111,6 +112,31 @@ class FeatureUpgradeTest {
 
         assertThat(awaitUpgradeError(NEXT_VERSION).detail()).contains("unbindable", "removed_function");
         assertThat(getCatalog().featureVersion()).isEqualTo(FeatureVersion.LATEST);
+    }
+
+    @Test
+    void version2RebuildsOnlyTheViewsThatEvaluateTooMuch() {
+        cluster = new ControllerCluster(1, 3, new VersionRange(1, 1));
+        cluster.createTable("t");
+        ImmutableMap.of(
+                        "lower", "SELECT a.id, 100 / a.id AS quotient FROM t a JOIN t b ON b.id = a.id + 1",
+                        "safe_filter", "SELECT id FROM lower WHERE id > 1",
+                        "fallible_filter", "SELECT id FROM lower WHERE quotient > 1",
+                        "safe_branch", "SELECT a.id, coalesce(b.id, a.id) FROM t a LEFT JOIN t b ON b.id = a.id + 1",
+                        "fallible_branch",
+                                "SELECT a.id, coalesce(b.id, 1 / a.id) FROM t a LEFT JOIN t b ON b.id = a.id + 1")
+                .forEach((name, query) -> createView(name, query, query));
+        List<Long> originalIds = listActiveDataflowIds();
+        assertThat(cluster.listDataflows(Dataflow.State.ACTIVE))
+                .allMatch(dataflow -> dataflow.definition().compilerVersion() == 3);
+        List.of(0, 1, 2).forEach(nodeId -> restartNode(nodeId, FeatureVersion.SUPPORTED));
+
+        cluster.awaitValue(cluster.startAlterSystem("feature_version", 2));
+
+        assertThat(cluster.listDataflows(Dataflow.State.ACTIVE))
+                .filteredOn(dataflow -> !originalIds.contains(dataflow.id()))
+                .extracting(dataflow -> dataflow.definition().relationName())
+                .containsExactlyInAnyOrder("fallible_filter", "fallible_branch");
     }
 
     /** Starts an upgrade whose rebuild does not finish, through a node that does not lead the controller. */

@@ -1,6 +1,7 @@
 package io.lockstep.protocol.cluster;
 
 import io.lockstep.protocol.layout.IndexLayout;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.SortKey;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.List;
  * @param keys the index order; the first key selects the view partition
  * @param flat whether lookup joins are forbidden
  * @param startCut the cut of the initial table scan
- * @param compilerVersion the {@link #COMPILER_VERSION} of the release that started the dataflow
+ * @param compilerVersion the result of {@link #selectCompilerVersion} when the dataflow started
  */
 public record DataflowDefinition(
         long id,
@@ -31,7 +32,7 @@ public record DataflowDefinition(
         int viewPartitions,
         int compilerVersion) {
     /** Increases when the same definition compiles to other operators, and so to other state and frames. */
-    public static final int COMPILER_VERSION = 3;
+    public static final int COMPILER_VERSION = 4;
 
     /** An upgrade drops the dataflows of earlier versions, and builds their indexes again. */
     public static final int MIN_COMPILER_VERSION = 2;
@@ -64,6 +65,11 @@ public record DataflowDefinition(
                 COMPILER_VERSION);
     }
 
+    /** Returns the latest compiler version that every node of a cluster with {@code featureVersion} has. */
+    public static int selectCompilerVersion(int featureVersion) {
+        return featureVersion >= FeatureVersion.GUARDED_VIEW_EXPRESSIONS ? COMPILER_VERSION : 3;
+    }
+
     /** Returns whether release 0.3.0 started the dataflow, which then continues only until it meets a long value. */
     public boolean hasInlineLongValues() {
         return compilerVersion < 3;
@@ -75,7 +81,18 @@ public record DataflowDefinition(
     }
 
     public IndexLayout planLayout() {
-        return IndexLayout.plan(plan, keys, flat, viewPartitions);
+        return planLayout(compilerVersion);
+    }
+
+    /** Returns whether the compiler of {@code version} would store the same columns. */
+    public boolean hasLayoutOf(int version) {
+        return flat || (compilerVersion < 4) == (version < 4) || planLayout().equals(planLayout(version));
+    }
+
+    private IndexLayout planLayout(int version) {
+        return version < 4
+                ? IndexLayout.planEagerly(plan, keys, flat, viewPartitions)
+                : IndexLayout.plan(plan, keys, flat, viewPartitions);
     }
 
     public boolean isChangeFeed() {

@@ -1,11 +1,9 @@
 package io.lockstep.protocol.layout;
 
-import com.google.common.collect.ImmutableList;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
-import io.lockstep.sql.type.SqlType;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,10 +15,6 @@ import java.util.stream.Stream;
  */
 record Factorisation(Plan spine, List<DeferredJoin> joins, List<Expression> columns) {
     private static final int SOURCE_SHIFT = 16;
-
-    /** The signature prefixes of common functions that accept every value. */
-    private static final ImmutableList<String> TOTAL_FUNCTIONS =
-            ImmutableList.of("lower(", "upper(", "length(", "||(", "md5(");
 
     /** A join of {@code references} to the unique {@code keys} of {@code plan}, to be resolved by reads. */
     record DeferredJoin(Plan plan, List<Expression> keys, List<Expression> references, boolean isInner) {}
@@ -56,8 +50,7 @@ record Factorisation(Plan spine, List<DeferredJoin> joins, List<Expression> colu
      */
     boolean canEvaluateOnSpine(Expression expression) {
         return usesOnlySpine(expression)
-                && (joins.stream().noneMatch(DeferredJoin::isInner)
-                        || !Expressions.anyMatch(expression, Factorisation::canFail));
+                && (joins.stream().noneMatch(DeferredJoin::isInner) || !Expressions.canFail(expression));
     }
 
     Factorisation withColumns(List<Expression> newColumns) {
@@ -73,18 +66,5 @@ record Factorisation(Plan spine, List<DeferredJoin> joins, List<Expression> colu
                 spine,
                 Stream.concat(joins.stream(), Stream.of(join)).toList(),
                 Stream.concat(columns.stream(), joined).toList());
-    }
-
-    private static boolean canFail(Expression node) {
-        return switch (node) {
-            case Expression.Call call -> TOTAL_FUNCTIONS.stream().noneMatch(call.function()::startsWith);
-            case Expression.Cast cast -> !isWidening(cast.operand().type(), cast.type());
-            default -> false;
-        };
-    }
-
-    private static boolean isWidening(SqlType source, SqlType target) {
-        return target.equals(SqlType.TEXT)
-                || (source.isInteger() && (target.equals(SqlType.BIGINT) || target.equals(SqlType.NUMERIC)));
     }
 }

@@ -25,6 +25,7 @@ final class Factoriser {
     /** A join may factorise its input twice, so a chain of joins takes exponential time without these results. */
     private final IdentityHashMap<Plan, Map<BitSet, Factorisation>> resultsByPlan = new IdentityHashMap<>();
 
+    private final UniqueKeys uniqueKeys = new UniqueKeys();
     private long remainingStepCount;
 
     private Factoriser(long maxStepCount) {
@@ -87,7 +88,7 @@ final class Factoriser {
         List<Expression> outputs = replaceRightKeys(join);
         BitSet flatInputs = Expressions.addReferencedColumns(
                 new BitSet(), flatColumns.stream().mapToObj(outputs::get).toList());
-        boolean isToUniqueKey = UniqueKeys.isUnique(join.right(), join.rightKeys());
+        boolean isToUniqueKey = uniqueKeys.isUnique(join.right(), join.rightKeys());
         boolean canDefer = isToUniqueKey
                 && flatInputs.nextSetBit(leftWidth) < 0
                 && join.residual().equals(Expressions.TRUE)
@@ -169,10 +170,10 @@ final class Factoriser {
         };
     }
 
-    private static boolean shouldSwap(Plan.Join join) {
+    private boolean shouldSwap(Plan.Join join) {
         return join.kind() == Plan.JoinKind.INNER
-                && !UniqueKeys.isUnique(join.right(), join.rightKeys())
-                && UniqueKeys.isUnique(join.left(), join.leftKeys());
+                && !uniqueKeys.isUnique(join.right(), join.rightKeys())
+                && uniqueKeys.isUnique(join.left(), join.leftKeys());
     }
 
     private static Plan swapInputs(Plan.Join join) {

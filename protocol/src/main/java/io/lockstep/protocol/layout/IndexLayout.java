@@ -46,7 +46,12 @@ public record IndexLayout(Plan.Project spine, List<SortKey> keys, List<Lookup> l
      * layout from the same arguments, so the planner's choices are part of the stored format.
      */
     public static IndexLayout plan(Plan query, List<SortKey> keys, boolean isFlat, int viewPartitionCount) {
-        return LayoutPlanner.planLayout(query, keys, isFlat, viewPartitionCount);
+        return LayoutPlanner.planLayout(query, keys, isFlat, viewPartitionCount, /* storesFallibleOperands= */ false);
+    }
+
+    /** Like {@link #plan} under feature version 1, whose spine also stores those operands of an output that can fail. */
+    public static IndexLayout planEagerly(Plan query, List<SortKey> keys, boolean isFlat, int viewPartitionCount) {
+        return LayoutPlanner.planLayout(query, keys, isFlat, viewPartitionCount, /* storesFallibleOperands= */ true);
     }
 
     /** Returns whether {@link #plan} finds the lookups of an index in bounded time. Any other new index must be flat. */

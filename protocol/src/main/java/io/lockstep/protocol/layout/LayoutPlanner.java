@@ -17,19 +17,22 @@ import java.util.stream.Stream;
 /** Turns a {@link Factorisation} into an {@link IndexLayout} that stores only the columns that reads use. */
 final class LayoutPlanner {
     private final Factorisation factorisation;
+    private final boolean storesFallibleOperands;
     private final List<Expression> spineColumns = new ArrayList<>();
 
     /** The stored columns of each deferred join that is needed, by its index. */
     private final TreeMap<Integer, List<Expression>> valueColumns = new TreeMap<>();
 
-    private LayoutPlanner(Factorisation factorisation) {
+    private LayoutPlanner(Factorisation factorisation, boolean storesFallibleOperands) {
+        this.storesFallibleOperands = storesFallibleOperands;
         this.factorisation = factorisation;
     }
 
-    static IndexLayout planLayout(Plan query, List<SortKey> keys, boolean isFlat, int viewPartitionCount) {
+    static IndexLayout planLayout(
+            Plan query, List<SortKey> keys, boolean isFlat, int viewPartitionCount, boolean storesFallibleOperands) {
         Factorisation factorisation =
                 isFlat ? Factorisation.ofFlat(query) : Factoriser.factorise(query, listKeyColumns(query, keys));
-        return new LayoutPlanner(factorisation).buildLayout(keys, viewPartitionCount);
+        return new LayoutPlanner(factorisation, storesFallibleOperands).buildLayout(keys, viewPartitionCount);
     }
 
     static List<Expression> listKeyColumns(Plan query, List<SortKey> keys) {
@@ -107,9 +110,18 @@ final class LayoutPlanner {
                     valueColumns.computeIfAbsent(Factorisation.getJoinIndex(column.index()), _ -> new ArrayList<>()),
                     toSourceColumn(column));
         } else {
-            Expressions.getChildren(expression).stream()
-                    .filter(child -> !(child instanceof Expression.Literal))
-                    .forEach(this::storeInputsOf);
+            storeOperandsOf(expression);
+        }
+    }
+
+    /** Only the read knows whether it needs an operand, such as a branch of CASE, so it computes those that can fail. */
+    private void storeOperandsOf(Expression expression) {
+        for (Expression operand : Expressions.getChildren(expression)) {
+            if (!storesFallibleOperands && Expressions.canFail(operand)) {
+                storeOperandsOf(operand);
+            } else if (!(operand instanceof Expression.Literal)) {
+                storeInputsOf(operand);
+            }
         }
     }
 

@@ -5,18 +5,28 @@ import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Infers uniqueness from primary keys, GROUP BY and DISTINCT. Two nulls count as equal values. */
 final class UniqueKeys {
-    private UniqueKeys() {}
+    /** A join may test its input twice, so a chain of joins takes exponential time without these results. */
+    private final IdentityHashMap<Plan, Map<BitSet, Boolean>> resultsByPlan = new IdentityHashMap<>();
 
     /** Returns whether no two rows of {@code plan} can have equal values for all of {@code expressions}. */
-    static boolean isUnique(Plan plan, List<Expression> expressions) {
+    boolean isUnique(Plan plan, List<Expression> expressions) {
         return isUnique(plan, getPlainColumns(expressions));
     }
 
-    private static boolean isUnique(Plan plan, BitSet columns) {
+    private boolean isUnique(Plan plan, BitSet columns) {
+        return resultsByPlan
+                .computeIfAbsent(plan, _ -> new HashMap<>())
+                .computeIfAbsent(columns, _ -> isUniqueNode(plan, columns));
+    }
+
+    private boolean isUniqueNode(Plan plan, BitSet columns) {
         return switch (plan) {
             case Plan.TableScan scan ->
                 scan.table().hasPrimaryKey()
@@ -40,7 +50,7 @@ final class UniqueKeys {
         };
     }
 
-    private static boolean isUniqueGrouping(Plan.Aggregate aggregate, BitSet groupColumns) {
+    private boolean isUniqueGrouping(Plan.Aggregate aggregate, BitSet groupColumns) {
         return groupColumns.cardinality() == aggregate.groupKeys().size()
                 || isUnique(
                         aggregate.input(),
@@ -49,7 +59,7 @@ final class UniqueKeys {
                                 .toList());
     }
 
-    private static boolean isUniqueJoin(Plan.Join join, BitSet columns) {
+    private boolean isUniqueJoin(Plan.Join join, BitSet columns) {
         int leftWidth = join.left().types().size();
         boolean isLeftKeyPreserved = join.kind() != Plan.JoinKind.FULL
                 && isUnique(join.right(), join.rightKeys())

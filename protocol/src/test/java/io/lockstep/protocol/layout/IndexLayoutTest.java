@@ -8,11 +8,13 @@ import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.analyzer.Analyzer;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.parser.SqlParser;
 import io.lockstep.sql.plan.BoundStatement;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SortKey;
 import java.util.List;
@@ -130,6 +132,22 @@ class IndexLayoutTest {
         assertThat(canPlanLookups(
                         "SELECT w.id FROM wide w" + repeatClause(" JOIN products p%1$d ON p%1$d.id = w.c%1$d")))
                 .isTrue();
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void infersUniquenessOfALongChainOfJoins() {
+        String chain = IntStream.range(1, 100)
+                .mapToObj(i -> " JOIN products p%d ON p%d.id = p%d.seller_id".formatted(i, i, i - 1))
+                .collect(Collectors.joining());
+        Plan plan = ((Command.Query) analyze("SELECT * FROM orders o JOIN products p0 ON p0.id = o.product_id" + chain)
+                        .command())
+                .plan();
+        List<Expression> columns = Plans.getColumnReferences(plan);
+
+        assertThat(new UniqueKeys().isUnique(plan, columns.subList(1, columns.size())))
+                .isFalse();
+        assertThat(new UniqueKeys().isUnique(plan, columns.subList(0, 1))).isTrue();
     }
 
     private static String repeatClause(String template) {

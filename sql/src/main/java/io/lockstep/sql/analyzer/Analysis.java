@@ -1,6 +1,5 @@
 package io.lockstep.sql.analyzer;
 
-import com.google.common.collect.Sets;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,7 +40,7 @@ final class Analysis {
     private final Set<String> relationAliases = new HashSet<>();
     private final BitSet inferredParameters = new BitSet();
     private final Map<List<Object>, Integer> repeatableSubqueryIds = new HashMap<>();
-    private final Set<QuerySyntax.NamedQuery> repeatedQueries = Sets.newIdentityHashSet();
+    private final IdentityHashMap<QuerySyntax.NamedQuery, CommonTable> repeatedQueries = new IdentityHashMap<>();
     private boolean bindsView;
     private int subqueryCount;
     private int nodeCount;
@@ -79,8 +79,8 @@ final class Analysis {
         return relationAliases;
     }
 
-    /** Returns the mutable set of the WITH queries that have turned out to run more than once. */
-    Set<QuerySyntax.NamedQuery> getRepeatedQueries() {
+    /** Returns the mutable map of the WITH queries that have turned out to run more than once, to their references. */
+    IdentityHashMap<QuerySyntax.NamedQuery, CommonTable> getRepeatedQueries() {
         return repeatedQueries;
     }
 

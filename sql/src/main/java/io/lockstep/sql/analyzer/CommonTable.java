@@ -43,8 +43,13 @@ final class CommonTable {
         return query;
     }
 
+    boolean hasSeveralReferences() {
+        return referenceCount > 1;
+    }
+
     /** Returns whether the plan can run more than once, which is known once the body of the WITH clause is bound. */
     boolean isRepeated() {
-        return referenceCount > 1 || enclosingSubqueries.stream().anyMatch(subquery -> !subquery.arguments.isEmpty());
+        return hasSeveralReferences()
+                || enclosingSubqueries.stream().anyMatch(subquery -> !subquery.arguments.isEmpty());
     }
 }

@@ -89,10 +89,11 @@ final class FromBinder {
         }
         qualifiers.add(alias);
         Source joined = bind(others);
-        return new Source(
-                new Plan.Join(
-                        Plan.JoinKind.INNER, target.plan(), joined.plan(), List.of(), List.of(), Expressions.TRUE),
-                concat(target.fields(), placeAfter(joined, target)));
+        return new Source(createProduct(target, joined), concat(target.fields(), placeAfter(joined, target)));
+    }
+
+    private static Plan createProduct(Source left, Source right) {
+        return new Plan.Join(Plan.JoinKind.INNER, left.plan(), right.plan(), List.of(), List.of(), Expressions.TRUE);
     }
 
     private Source createSource(BoundQuery query, @Nullable TableAlias alias, @Nullable String defaultQualifier) {
@@ -111,8 +112,8 @@ final class FromBinder {
         return new Source(query.plan(), fields);
     }
 
-    /** Refuses arguments that read an earlier item other than those of {@code input}, which are the latest ones. */
-    private void rejectLateralReference(Source input, Term.Call call) {
+    /** Returns whether the arguments read {@code input}, the latest items. Refuses a reference to any earlier item. */
+    private boolean checkLateralReferences(Source input, Term.Call call) {
         int inputWidth = input.plan().types().size();
         List<Scope.Field> otherFields = precedingFields.stream()
                 .filter(field ->
@@ -121,12 +122,12 @@ final class FromBinder {
                 .toList();
         TermBinder terms =
                 new TermBinder(analysis, scope.withFields(concat(input.fields(), otherFields)), "functions in FROM");
-        if (Expressions.addReferencedColumns(new BitSet(), terms.bindAll(call.arguments()))
-                        .length()
-                > inputWidth) {
+        BitSet columns = Expressions.addReferencedColumns(new BitSet(), terms.bindAll(call.arguments()));
+        if (columns.length() > inputWidth) {
             throw SqlException.unsupported(
                     "a lateral reference of " + call.name() + " in an outer, USING or nested join");
         }
+        return !columns.isEmpty();
     }
 
     /** Joins each row of {@code input}, whose columns the arguments may read, with the function's rows. */
@@ -139,15 +140,15 @@ final class FromBinder {
                 && SystemCatalog.findColumns(recordSet.toString()) != null) {
             return createSource(analysis.getRelations().scanRelation(recordSet), function.alias(), call.name());
         }
-        rejectLateralReference(input, call);
+        boolean isLateral = checkLateralReferences(input, call);
         TermBinder terms = new TermBinder(analysis, scope.withFields(input.fields()), "functions in FROM");
         String name = function.alias() == null
                 ? call.getUnqualifiedName()
                 : function.alias().name();
-        BoundQuery elements = call.name().equals("unnest") && call.arguments().size() > 1
-                ? SetReturningFunctions.unnestSideBySide(
-                        analysis.getFactory(), input.plan(), terms.getCalls().bindPlainArguments(call))
-                : unnestResult(input.plan(), call, terms, name);
+        List<Expression> arrays = bindArrays(call, terms);
+        // A lateral plan evaluates the call for each input row, which only a volatile function can tell.
+        boolean isEvaluatedOnce = !isLateral && arrays.stream().anyMatch(Expressions::callsVolatileFunction);
+        BoundQuery elements = unnestArrays(isEvaluatedOnce ? Plans.SINGLE_ROW : input.plan(), arrays, call, name);
         List<ResultColumn> columns = function.hasOrdinality()
                 ? Stream.concat(elements.columns().stream(), Stream.of(ResultColumn.of("ordinality", SqlType.BIGINT)))
                         .toList()
@@ -155,17 +156,29 @@ final class FromBinder {
         Source rows = createSource(new BoundQuery(elements.plan(), columns), function.alias(), name);
         List<Scope.Field> fields = placeAfter(rows, input);
         return new Source(
-                rows.plan(),
+                isEvaluatedOnce && !input.equals(NO_SOURCE) ? createProduct(input, rows) : rows.plan(),
                 concat(
                         input.fields(),
                         fields.size() == 1 ? List.of(fields.getFirst().asWholeRow()) : fields));
     }
 
-    private BoundQuery unnestResult(Plan input, Term.Call call, TermBinder terms, String columnName) {
+    /** Returns one array with the values of each result column of {@code call}. */
+    private List<Expression> bindArrays(Term.Call call, TermBinder terms) {
+        if (call.name().equals("unnest") && call.arguments().size() > 1) {
+            return terms.getCalls().bindPlainArguments(call);
+        }
         Expression value = terms.getCalls().bindPlainCall(call);
-        Expression array = SetReturningFunctions.contains(call.name())
-                ? value
-                : analysis.getFactory().createArray(List.of(value));
+        return List.of(
+                SetReturningFunctions.contains(call.name())
+                        ? value
+                        : analysis.getFactory().createArray(List.of(value)));
+    }
+
+    private BoundQuery unnestArrays(Plan input, List<Expression> arrays, Term.Call call, String columnName) {
+        if (arrays.size() > 1) {
+            return SetReturningFunctions.unnestSideBySide(analysis.getFactory(), input, arrays);
+        }
+        Expression array = arrays.getFirst();
         ResultColumn element = ResultColumn.of(
                 call.name().startsWith("jsonb_array_elements") ? "value" : columnName,
                 array.type().elementType());

@@ -46,6 +46,7 @@ final class LockKeyPlanner {
             case Plan.Filter node -> findEqualConstant(node, column);
             case Plan.Sort node -> findConstant(node.input(), column);
             case Plan.Limit node -> findConstant(node.input(), column);
+            case Plan.Materialize node -> findConstant(node.input(), column);
             case Plan.Distinct node -> findConstant(node.input(), column);
             case Plan.Join node when column < node.left().types().size() -> findConstant(node.left(), column);
             case Plan.Join node ->

@@ -3,6 +3,7 @@ package io.lockstep.sql.analyzer;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionFactory;
@@ -12,6 +13,7 @@ import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.Repeatability;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.TieBreaker;
 import io.lockstep.sql.syntax.QuerySyntax;
@@ -91,21 +93,46 @@ final class QueryBinder {
         Function<CommonTable, T> remainderBinder = table -> analysis.descend(() -> new QueryBinder(
                         analysis, scope.withCommonTable(first.alias().name(), table))
                 .bindWithClause(commonTables.subList(1, commonTables.size()), bodyBinder));
-        // Each reference runs the plan, and all must get the same rows. Breaking ties costs a sort, so a first pass
-        // finds out whether that is necessary.
-        Plan repeatablePlan = analysis.bindsView() ? definition.plan() : TieBreaker.breakTies(definition.plan());
-        if (!analysis.getRepeatedQueries().contains(first)) {
-            CommonTable table = new CommonTable(definition, scope);
-            T body = remainderBinder.apply(table);
-            if (table.isRepeated() && Expressions.callsVolatileFunction(definition.plan())) {
+        // All references must get the same rows. That has a cost, so a first pass counts them.
+        CommonTable usage = analysis.getRepeatedQueries().get(first);
+        Plan singlePlan = planCommonTable(first, definition.plan(), null);
+        if (usage == null) {
+            usage = new CommonTable(new BoundQuery(singlePlan, definition.columns()), scope);
+            T body = remainderBinder.apply(usage);
+            if (usage.isRepeated() && Expressions.callsVolatileFunction(definition.plan())) {
                 throw SqlException.unsupported("reading a WITH query that calls a volatile function more than once");
             }
-            if (!table.isRepeated() || repeatablePlan.equals(definition.plan())) {
+            if (planCommonTable(first, definition.plan(), usage).equals(singlePlan)) {
                 return body;
             }
-            analysis.getRepeatedQueries().add(first);
+            analysis.getRepeatedQueries().put(first, usage);
         }
-        return remainderBinder.apply(new CommonTable(new BoundQuery(repeatablePlan, definition.columns()), scope));
+        Plan plan = planCommonTable(first, definition.plan(), usage);
+        return remainderBinder.apply(new CommonTable(new BoundQuery(plan, definition.columns()), scope));
+    }
+
+    /** Returns the plan of each reference to {@code syntax}. A null {@code usage} stands for a single evaluation. */
+    private Plan planCommonTable(QuerySyntax.NamedQuery syntax, Plan definition, @Nullable CommonTable usage) {
+        boolean isMaterialized = syntax.materialization() == QuerySyntax.Materialization.ALWAYS;
+        if (analysis.bindsView()) {
+            return isMaterialized && analysis.getCatalog().featureVersion() >= FeatureVersion.GUARDED_VIEW_EXPRESSIONS
+                    ? Plan.Materialize.createUnshared(definition)
+                    : definition;
+        }
+        Plan plan = definition;
+        if (usage != null && usage.isRepeated()) {
+            plan = TieBreaker.breakTies(definition);
+            boolean canShare = isMaterialized
+                    || (usage.hasSeveralReferences() && syntax.materialization() != QuerySyntax.Materialization.NEVER);
+            // A shared plan reads all its rows, whereas a copy reads only those that its reference selects.
+            if (canShare && !Repeatability.isRepeatable(plan)) {
+                return new Plan.Materialize(
+                        plan,
+                        Plans.isCorrelated(plan) ? Plan.Sharing.SUBQUERY_RUN : Plan.Sharing.STATEMENT,
+                        analysis.assignSubqueryId(Expression.SubqueryKind.ARRAY, plan));
+            }
+        }
+        return isMaterialized ? Plan.Materialize.createUnshared(plan) : plan;
     }
 
     private BoundQuery bindSelect(QuerySyntax.Select select, List<SortItem> order, IntFunction<SqlType> unknownTypes) {

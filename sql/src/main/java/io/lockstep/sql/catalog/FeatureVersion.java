@@ -28,6 +28,9 @@ public final class FeatureVersion {
     /** The jsonb functions apply the limits on depth and keys to their results instead of their arguments. */
     public static final int LIMITED_JSONB_RESULTS = 2;
 
+    /** A view evaluates an expression that can fail only in a branch that is taken, and on rows of its input. */
+    public static final int GUARDED_VIEW_EXPRESSIONS = 2;
+
     public static final int LATEST = 2;
 
     public static final VersionRange SUPPORTED = new VersionRange(OLDEST, LATEST);

@@ -98,6 +98,9 @@ final class AdaptiveJoinOperator implements Operator {
 
     @Override
     public void close() {
-        Stream.of(left, right, output).filter(Objects::nonNull).forEach(Operator::close);
+        // The output closes its inputs. Closing them twice would take exponential time in a chain of joins.
+        (output != null ? Stream.of(output) : Stream.of(left, right))
+                .filter(Objects::nonNull)
+                .forEach(Operator::close);
     }
 }

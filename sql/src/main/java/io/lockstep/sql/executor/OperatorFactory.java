@@ -37,6 +37,7 @@ final class OperatorFactory {
     private final ExpressionCompiler compiler = ExpressionCompiler.createResumable(this::compileSubquery);
     private final List<Runnable> closeActions = new ArrayList<>();
     private final Map<Integer, Evaluator> uncorrelatedSubqueries = new HashMap<>();
+    private final Map<Integer, SharedRows> sharedRowsById = new HashMap<>();
 
     private final Map<String, Supplier<Operator>> localScans = new HashMap<>();
 
@@ -70,6 +71,7 @@ final class OperatorFactory {
         closeActions.forEach(Runnable::run);
         closeActions.clear();
         uncorrelatedSubqueries.clear();
+        sharedRowsById.clear();
         localScans.clear();
     }
 
@@ -104,6 +106,8 @@ final class OperatorFactory {
             case Plan.Project node -> createMap(node.input(), rowLimit, node.expressions(), this::projectRow);
             case Plan.Join node -> createJoin(node);
             case Plan.Aggregate node -> createAggregate(node);
+            case Plan.Materialize node ->
+                node.isShared() ? getSharedRows(node).openReader() : createOperator(node.input(), rowLimit);
             case Plan.Distinct node ->
                 createAggregate(new Plan.Aggregate(node.input(), Plans.getColumnReferences(node.input()), List.of()));
             case Plan.UnionAll node -> {
@@ -124,6 +128,17 @@ final class OperatorFactory {
                 yield new MapOperator(addSort(createOperator(node.input()), keys, rowLimit), new RankMapper(node));
             }
         };
+    }
+
+    private SharedRows getSharedRows(Plan.Materialize node) {
+        if (parent != null && node.sharing() == Plan.Sharing.STATEMENT) {
+            return parent.getSharedRows(node);
+        }
+        return sharedRowsById.computeIfAbsent(node.id(), _ -> {
+            SharedRows rows = new SharedRows(task, ConcatOperator.createLazily(() -> createOperator(node.input())));
+            closeActions.add(rows::close);
+            return rows;
+        });
     }
 
     private Operator createScan(ScanQuery query) {

@@ -14,7 +14,7 @@ final class SpillRun implements Operator {
     private static final byte[] NO_BYTES = {};
 
     private final ExecutionTask task;
-    private final List<Segment> segments = new ArrayList<>();
+    private final List<Segment> segments;
     private final ByteWriter writer = new ByteWriter();
     private ByteReader reader = new ByteReader(NO_BYTES);
     private int nextSegmentIndex;
@@ -24,7 +24,17 @@ final class SpillRun implements Operator {
     private record Segment(SpillFile.Block block, boolean isSingleRecord) {}
 
     SpillRun(ExecutionTask task) {
+        this(task, new ArrayList<>());
+    }
+
+    private SpillRun(ExecutionTask task, List<Segment> segments) {
         this.task = task;
+        this.segments = segments;
+    }
+
+    /** Returns a run with the same records and a read position of its own. Read it after {@link #finishWriting}. */
+    SpillRun createReader() {
+        return new SpillRun(task, segments);
     }
 
     void appendRow(Object[] row) {

@@ -1,5 +1,6 @@
 package io.lockstep.sql.expression;
 
+import com.google.common.collect.ImmutableList;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.function.CastRules;
 import io.lockstep.sql.function.FunctionRegistry;
@@ -23,6 +24,10 @@ public final class Expressions {
 
     /** Every pass of the analyzer and the optimizer visits nodes through {@link #mapChildren}. */
     private static final int UNITS_PER_NODE = 40;
+
+    /** The signature prefixes of common functions that accept every value. */
+    private static final ImmutableList<String> TOTAL_FUNCTIONS =
+            ImmutableList.of("lower(", "upper(", "length(", "||(", "md5(");
 
     private Expressions() {}
 
@@ -168,6 +173,24 @@ public final class Expressions {
                                 leaf -> leaf instanceof Expression.Column || leaf instanceof Expression.OuterReference);
             default -> false;
         });
+    }
+
+    /**
+     * Returns false only if {@code expression} has a value whatever its columns hold. The plans and layouts of views
+     * depend on the result, so a change needs a feature version.
+     */
+    public static boolean canFail(Expression expression) {
+        return anyMatch(expression, node -> switch (node) {
+            case Expression.Call call -> TOTAL_FUNCTIONS.stream().noneMatch(call.function()::startsWith);
+            case Expression.Cast cast -> !isWidening(cast.operand().type(), cast.type());
+            case Expression.Subquery _ -> true;
+            default -> false;
+        });
+    }
+
+    private static boolean isWidening(SqlType source, SqlType target) {
+        return target.equals(SqlType.TEXT)
+                || (source.isInteger() && (target.equals(SqlType.BIGINT) || target.equals(SqlType.NUMERIC)));
     }
 
     /** Returns whether {@code expression} reads the row of the enclosing query. */

@@ -70,10 +70,12 @@ final class QueryConverter {
         }
         TableAlias alias = new TableAlias(tokens.readName(), tokens.readOptionalNames());
         tokens.expect("as");
-        // Materialization cannot change a result, because the analyzer refuses to evaluate a volatile query twice.
-        tokens.accept("not");
-        tokens.accept("materialized");
-        return new QuerySyntax.NamedQuery(alias, parseSubquery(tokens));
+        QuerySyntax.Materialization materialization = tokens.accept("not", "materialized")
+                ? QuerySyntax.Materialization.NEVER
+                : tokens.accept("materialized")
+                        ? QuerySyntax.Materialization.ALWAYS
+                        : QuerySyntax.Materialization.DEFAULT;
+        return new QuerySyntax.NamedQuery(alias, materialization, parseSubquery(tokens));
     }
 
     private static QuerySyntax convertBody(GrammarNode node) {

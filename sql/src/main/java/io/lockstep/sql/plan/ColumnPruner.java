@@ -77,6 +77,11 @@ final class ColumnPruner {
                 yield new Pruned(new Plan.Limit(input.plan(), limit.count(), limit.offset()), input.kept());
             }
             case Plan.Distinct distinct -> new Pruned(new Plan.Distinct(prune(distinct.input())), getAllColumns(plan));
+            case Plan.Materialize node -> {
+                // The copies that share rows need the same columns.
+                Pruned input = prune(node.input(), node.isShared() ? getAllColumns(plan) : required);
+                yield new Pruned(Plans.mapInputs(plan, _ -> input.plan()), input.kept());
+            }
             case Plan.UnionAll _ ->
                 new Pruned(
                         Plans.mapInputs(

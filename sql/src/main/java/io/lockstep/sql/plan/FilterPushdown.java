@@ -3,6 +3,7 @@ package io.lockstep.sql.plan;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -31,6 +32,14 @@ public final class FilterPushdown {
             case Plan.Join join -> {
                 Plan reordered = CrossProductEliminator.reorder(join, conjuncts);
                 yield reordered == null ? JoinPushdown.push(join, conjuncts) : push(reordered, conjuncts);
+            }
+            case Plan.Materialize node
+            when !node.isShared() -> {
+                BitSet fallibleColumns = conjuncts.isEmpty() ? new BitSet() : FallibleColumns.find(node.input());
+                yield pushSome(
+                        conjuncts,
+                        conjunct -> !FallibleColumns.canFail(conjunct, fallibleColumns),
+                        safe -> Plans.mapInputs(plan, input -> push(input, safe)));
             }
             case Plan.Distinct _, Plan.Sort _, Plan.UnionAll _ ->
                 Plans.mapInputs(plan, input -> push(input, conjuncts));

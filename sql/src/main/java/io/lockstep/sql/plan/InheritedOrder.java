@@ -29,7 +29,10 @@ final class InheritedOrder {
         if (plan instanceof Plan.Sort sort) {
             return new OrderedPlan(sort, sort.keys());
         }
-        boolean keepsOrder = plan instanceof Plan.Project || plan instanceof Plan.Filter || plan instanceof Plan.Limit;
+        boolean keepsOrder = plan instanceof Plan.Project
+                || plan instanceof Plan.Filter
+                || plan instanceof Plan.Limit
+                || plan instanceof Plan.Materialize;
         OrderedPlan input = keepsOrder ? exposeOrder(Plans.getInputs(plan).getFirst()) : null;
         if (input == null) {
             return null;

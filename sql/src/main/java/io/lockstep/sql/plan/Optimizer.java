@@ -14,6 +14,18 @@ public final class Optimizer {
         return optimizeSubqueries(simplify(ColumnPruner.prune(FilterPushdown.push(plan, List.of()))));
     }
 
+    /** Like {@link #optimize}, but removes the {@link Plan.Materialize} nodes, so no filter may move afterwards. */
+    static Plan optimizeDataflow(Plan plan) {
+        return optimizeSubqueries(
+                simplify(ColumnPruner.prune(removeMaterialization(FilterPushdown.push(plan, List.of())))));
+    }
+
+    private static Plan removeMaterialization(Plan plan) {
+        return plan instanceof Plan.Materialize node
+                ? removeMaterialization(node.input())
+                : Plans.mapInputs(plan, Optimizer::removeMaterialization);
+    }
+
     /** Like {@link #optimize}, with the rewrites that would change the layout of a stored view's state. */
     public static Plan optimizeQuery(Plan plan) {
         return optimize(ImpliedConjuncts.addTo(plan));

@@ -159,6 +159,35 @@ public sealed interface Plan extends EncodedAs<StoredPlan> {
         }
     }
 
+    /** For how long the copies of a {@link Materialize} node share the rows of one evaluation. */
+    enum Sharing {
+        NONE,
+        STATEMENT,
+        /** The input reads the outer row of the enclosing subquery. */
+        SUBQUERY_RUN
+    }
+
+    /**
+     * The result of a WITH query or of a view. No expression above it fails on a row that {@code input} discards.
+     * Dataflows contain none.
+     *
+     * @param id equal in the copies that share rows
+     */
+    record Materialize(Plan input, Sharing sharing, int id) implements Plan {
+        public static Materialize createUnshared(Plan input) {
+            return new Materialize(input, Sharing.NONE, 0);
+        }
+
+        public boolean isShared() {
+            return sharing != Sharing.NONE;
+        }
+
+        @Override
+        public List<SqlType> types() {
+            return input.types();
+        }
+    }
+
     /** The supported window functions. */
     enum RankFunction {
         ROW_NUMBER,

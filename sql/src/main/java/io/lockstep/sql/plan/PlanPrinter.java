@@ -53,6 +53,7 @@ public final class PlanPrinter {
             case Plan.Project project -> "Project: " + printer.printAll(project.expressions());
             case Plan.Join join -> join.kind() + " Join: " + printer.print(getCondition(join));
             case Plan.Aggregate _ -> "Aggregate: " + String.join(", ", getOutputNames(plan));
+            case Plan.Materialize node -> node.isShared() ? "Materialize: shared result " + node.id() : "Materialize";
             case Plan.Distinct _ -> "Distinct";
             case Plan.UnionAll _ -> "Union All";
             case Plan.Sort sort -> "Order: " + printer.printKeys(sort.keys());

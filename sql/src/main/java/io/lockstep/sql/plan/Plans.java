@@ -1,6 +1,7 @@
 package io.lockstep.sql.plan;
 
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.catalog.View;
@@ -71,7 +72,7 @@ public final class Plans {
 
     /** Returns the optimized plan with views replaced by their queries, over the tables as {@code catalog} has them. */
     public static Plan inlineViews(Plan plan, Catalog catalog) {
-        return Optimizer.optimize(expandScans(plan, catalog));
+        return Optimizer.optimizeDataflow(expandScans(plan, catalog));
     }
 
     private static Plan expandScans(Plan plan, Catalog catalog) {
@@ -81,7 +82,9 @@ public final class Plans {
             case Plan.ViewScan scan -> {
                 Plan query = expandScans(catalog.getView(scan.viewId()).plan(), catalog);
                 yield new Plan.Project(
-                        query,
+                        catalog.featureVersion() >= FeatureVersion.GUARDED_VIEW_EXPRESSIONS
+                                ? Plan.Materialize.createUnshared(query)
+                                : query,
                         scan.columns().stream()
                                 .map(getColumnReferences(query)::get)
                                 .toList());
@@ -121,6 +124,12 @@ public final class Plans {
         List<Expression> expressions = new ArrayList<>();
         forEachNode(root, node -> expressions.addAll(getExpressions(node)));
         return expressions.stream().anyMatch(expression -> Expressions.anyMatch(expression, predicate));
+    }
+
+    /** Returns whether {@code plan} reads the outer row of the subquery that contains it. */
+    public static boolean isCorrelated(Plan plan) {
+        return getExpressions(plan).stream().anyMatch(Expressions::isCorrelated)
+                || getInputs(plan).stream().anyMatch(Plans::isCorrelated);
     }
 
     /** Returns the number of nodes in {@code expression}, or a number above {@code limit} as soon as it has more. */
@@ -189,6 +198,7 @@ public final class Plans {
                         inputs.apply(node.input()),
                         mapAll(node.groupKeys(), expressions),
                         mapAll(node.aggregates(), call -> mapCall(call, expressions)));
+            case Plan.Materialize node -> new Plan.Materialize(inputs.apply(node.input()), node.sharing(), node.id());
             case Plan.Distinct node -> new Plan.Distinct(inputs.apply(node.input()));
             case Plan.UnionAll node -> new Plan.UnionAll(mapAll(node.inputs(), inputs));
             case Plan.Sort node -> new Plan.Sort(inputs.apply(node.input()), node.keys());

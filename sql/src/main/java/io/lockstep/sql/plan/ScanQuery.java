@@ -17,6 +17,9 @@ public record ScanQuery(
         @Nullable Expression limit,
         @Nullable Expression offset,
         List<Expression> outputs) {
+    /** Projections that each use a computed column twice would otherwise grow an expression exponentially. */
+    private static final int MAX_REPEATED_NODE_COUNT = 1000;
+
     /** Returns {@code plan} in normal form, or null if it has none. A bare scan always has one; subqueries never do. */
     public static @Nullable ScanQuery match(Plan plan) {
         if (plan instanceof Plan.Scan scan) {
@@ -50,7 +53,7 @@ public record ScanQuery(
     private @Nullable ScanQuery absorb(Plan parent) {
         boolean isLimited = limit != null || offset != null;
         // Substituting a volatile output would evaluate it more than once.
-        boolean isSubstitutable = outputs.stream().noneMatch(Expressions::isVolatile);
+        boolean isSubstitutable = outputs.stream().noneMatch(Expressions::isVolatile) && !repeatsLargeOutputs(parent);
         return switch (parent) {
             case Plan.Project node
             when isSubstitutable ->
@@ -58,7 +61,12 @@ public record ScanQuery(
             case Plan.Filter node
             when isSubstitutable && !isLimited -> {
                 List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(filter));
-                conjuncts.add(substitute(node.predicate()));
+                Expression predicate = substitute(node.predicate());
+                // The optimizer kept these filters apart, and AND would evaluate the second if the first is null.
+                if (!conjuncts.isEmpty() && Expressions.isDeterministic(predicate) && Expressions.canFail(predicate)) {
+                    yield null;
+                }
+                conjuncts.add(predicate);
                 yield new ScanQuery(scan, Expressions.combineConjuncts(conjuncts), order, null, null, outputs);
             }
             case Plan.Sort node when !isLimited -> absorbSort(node.keys());
@@ -66,6 +74,25 @@ public record ScanQuery(
             when !isLimited -> new ScanQuery(scan, filter, order, node.count(), node.offset(), outputs);
             default -> null;
         };
+    }
+
+    private boolean repeatsLargeOutputs(Plan parent) {
+        int[] useCounts = new int[outputs.size()];
+        for (Expression expression : Plans.getExpressions(parent)) {
+            Expressions.forEachNode(expression, node -> {
+                if (node instanceof Expression.Column column) {
+                    useCounts[column.index()]++;
+                }
+            });
+        }
+        long repeatedNodeCount = 0;
+        for (int i = 0; i < useCounts.length; i++) {
+            if (useCounts[i] > 1) {
+                repeatedNodeCount +=
+                        (useCounts[i] - 1L) * (Plans.countNodes(outputs.get(i), MAX_REPEATED_NODE_COUNT + 1) - 1);
+            }
+        }
+        return repeatedNodeCount > MAX_REPEATED_NODE_COUNT;
     }
 
     private @Nullable ScanQuery absorbSort(List<SortKey> keys) {

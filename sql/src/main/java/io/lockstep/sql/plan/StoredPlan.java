@@ -50,6 +50,8 @@ public sealed interface StoredPlan {
     record Window(Plan input, Plan.RankFunction function, List<Integer> partitionColumns, List<SortKey> order)
             implements StoredPlan {}
 
+    record Materialize(Plan input, Plan.Sharing sharing, int id) implements StoredPlan {}
+
     static StoredPlan fromPlan(Plan plan) {
         return switch (plan) {
             case Plan.TableScan node -> new TableScan(node.table(), node.columns());
@@ -62,6 +64,7 @@ public sealed interface StoredPlan {
             case Plan.Join node ->
                 new Join(node.kind(), node.left(), node.right(), node.leftKeys(), node.rightKeys(), node.residual());
             case Plan.Aggregate node -> new Aggregate(node.input(), node.groupKeys(), node.aggregates());
+            case Plan.Materialize node -> new Materialize(node.input(), node.sharing(), node.id());
             case Plan.Distinct node -> new Distinct(node.input());
             case Plan.UnionAll node -> new UnionAll(node.inputs());
             case Plan.Sort node -> new Sort(node.input(), node.keys());
@@ -83,6 +86,7 @@ public sealed interface StoredPlan {
                 new Plan.Join(
                         node.kind(), node.left(), node.right(), node.leftKeys(), node.rightKeys(), node.residual());
             case Aggregate node -> new Plan.Aggregate(node.input(), node.groupKeys(), node.aggregates());
+            case Materialize node -> new Plan.Materialize(node.input(), node.sharing(), node.id());
             case Distinct node -> new Plan.Distinct(node.input());
             case UnionAll node -> new Plan.UnionAll(node.inputs());
             case Sort node -> new Plan.Sort(node.input(), node.keys());

@@ -76,7 +76,7 @@ final class SubqueryDecorrelator {
     private @Nullable Plan createSemiJoin(Plan input, Plan rows, boolean isNegated) {
         if (innerKeys.isEmpty()
                 || !innerKeys.stream().allMatch(key -> key.type().hasCanonicalValues())
-                || isCorrelated(rows)) {
+                || Plans.isCorrelated(rows)) {
             return null;
         }
         Plan keys = new Plan.Aggregate(decorrelate(rows), innerKeys, List.of());
@@ -95,10 +95,5 @@ final class SubqueryDecorrelator {
                                         Plans.getColumnReferences(join).getLast()))
                         : join,
                 Plans.getColumnReferences(input));
-    }
-
-    private static boolean isCorrelated(Plan plan) {
-        return Plans.getExpressions(plan).stream().anyMatch(Expressions::isCorrelated)
-                || Plans.getInputs(plan).stream().anyMatch(SubqueryDecorrelator::isCorrelated);
     }
 }

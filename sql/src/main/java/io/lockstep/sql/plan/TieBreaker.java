@@ -50,7 +50,8 @@ public final class TieBreaker {
         boolean keepsOrder = rows instanceof Plan.Project
                 || rows instanceof Plan.Filter
                 || rows instanceof Plan.Limit
-                || rows instanceof Plan.Unnest;
+                || rows instanceof Plan.Unnest
+                || rows instanceof Plan.Materialize;
         Plan input = keepsOrder ? completeExistingSort(Plans.getInputs(rows).getFirst()) : null;
         return input == null ? null : Plans.mapInputs(rows, _ -> input);
     }

@@ -39,7 +39,14 @@ public sealed interface QuerySyntax {
     record Locking(QuerySyntax body, @Nullable String relation) implements QuerySyntax {}
 
     /** A common table expression. */
-    record NamedQuery(TableAlias alias, QuerySyntax definition) {}
+    record NamedQuery(TableAlias alias, Materialization materialization, QuerySyntax definition) {}
+
+    /** Whether a {@link NamedQuery} has no option, MATERIALIZED or NOT MATERIALIZED. */
+    enum Materialization {
+        DEFAULT,
+        ALWAYS,
+        NEVER
+    }
 
     /** Each of {@code commonTables} is visible in the later ones and in {@code body}. */
     record With(List<NamedQuery> commonTables, QuerySyntax body) implements QuerySyntax {}

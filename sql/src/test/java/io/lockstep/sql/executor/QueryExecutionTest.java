@@ -25,6 +25,7 @@ import io.lockstep.sql.type.SqlType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -169,6 +170,20 @@ class QueryExecutionTest {
                         .filter(a -> a[0] != null && inner.stream().anyMatch(b -> a[0].equals(b[0])))
                         .map(Arrays::toString)
                         .toList());
+    }
+
+    @Test
+    void copiesOfASharedPlanReadItOnce() {
+        List<Object[]> rows = generateRows(5000, 5000);
+        Plan shared = new Plan.Materialize(createScan(rows), Plan.Sharing.STATEMENT, 1);
+
+        assertRowsInMemoryAndOnDisk(
+                new Plan.UnionAll(Collections.nCopies(2, shared)),
+                rows.stream()
+                        .flatMap(row -> Collections.nCopies(2, row).stream())
+                        .map(Arrays::toString)
+                        .toList());
+        assertThat(scanCount).as("scans of both executions").isEqualTo(2);
     }
 
     @Test

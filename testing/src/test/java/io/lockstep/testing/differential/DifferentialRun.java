@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 final class DifferentialRun {
     static final int VIEW_COUNT = 20;
 
+    private static final int GUARDED_VIEW_COUNT = 4;
     private static final int STEP_COUNT = 12;
     private static final int TABLE_COUNT = 3;
     private static final int INITIAL_ROW_COUNT = 40;
@@ -27,6 +28,7 @@ final class DifferentialRun {
 
     private final DatabasePair databases;
     private final Choices choices;
+    private final Choices guardChoices;
     private final String prefix;
     private final TextWidth textWidth;
     private final List<RandomTable> tables = new ArrayList<>();
@@ -40,6 +42,7 @@ final class DifferentialRun {
         this.textWidth = textWidth;
         this.databases = databases;
         choices = new Choices(seed);
+        guardChoices = new Choices(~seed);
         prefix = "s" + seed + "_";
     }
 
@@ -51,6 +54,7 @@ final class DifferentialRun {
             databases.execute(choices.drawElement(tables).drawUpsert());
         }
         createViews(VIEW_COUNT - views.size());
+        createGuardedViews();
         for (int step = 0; step < STEP_COUNT; step++) {
             changeRandomly();
             hook.run(databases, choices);
@@ -86,6 +90,14 @@ final class DifferentialRun {
         }
     }
 
+    private void createGuardedViews() throws SQLException {
+        var queries = new RandomQueries(guardChoices, relations.subList(0, TABLE_COUNT));
+        for (int i = 0; i < GUARDED_VIEW_COUNT; i++) {
+            databases.execute("CREATE MATERIALIZED VIEW " + prefix + "g" + i + " AS "
+                    + queries.drawGuardedQuery().sql());
+        }
+    }
+
     private void createIndex(FromItem view) throws SQLException {
         List<TypedSql> columns = choices.drawSubset(view.columns(), 3);
         String order = columns.stream()
@@ -116,6 +128,9 @@ final class DifferentialRun {
             if (databases.assertSameRows("SELECT * FROM " + view.sql()) > 0) {
                 nonEmptyViews.add(view.sql());
             }
+        }
+        for (int i = 0; i < GUARDED_VIEW_COUNT; i++) {
+            databases.assertSameRows("SELECT * FROM " + prefix + "g" + i);
         }
         for (ViewIndex index : indexes) {
             TypedSql key = index.columns().getFirst();

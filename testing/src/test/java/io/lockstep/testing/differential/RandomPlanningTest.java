@@ -48,7 +48,7 @@ class RandomPlanningTest {
     }
 
     private static void compileRandomIndex(Catalog catalog, String sql, Choices choices) {
-        Plan plan = ((Command.Query) analyze(catalog, sql)).plan();
+        Plan plan = Plans.inlineViews(((Command.Query) analyze(catalog, sql)).plan(), catalog);
         List<SortKey> keys = Lists.transform(
                 choices.drawSubset(Plans.getOrdinals(plan.types().size()), 2), SortKey::ascending);
         var definition = new DataflowDefinition(

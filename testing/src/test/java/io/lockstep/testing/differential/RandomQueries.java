@@ -43,6 +43,37 @@ record RandomQueries(Choices choices, List<FromItem> relations) {
                 first.scanCount() + from.scanCount());
     }
 
+    /** Returns a join of two of {@code relations}, which must be tables, that guards a division by zero. */
+    FromItem drawGuardedQuery() {
+        FromItem left = choices.drawElement(relations);
+        FromItem right = choices.drawElement(relations);
+        List<TypedSql> columns = List.of(new TypedSql("c0", ValueType.INTEGER), new TypedSql("c1", ValueType.INTEGER));
+        String quotient = "100 / (a0.r % 2)";
+        if (choices.drawBoolean(0.25)) {
+            return new FromItem(
+                    "WITH w AS MATERIALIZED (SELECT a0.r AS c0, " + quotient + " AS c1 FROM " + left.sql() + " a0 JOIN "
+                            + right.sql() + " a1 ON a1.r = a0.r WHERE a1.r % 2 <> 0) SELECT * FROM w WHERE c1 > 0",
+                    columns,
+                    2);
+        }
+        var leftValues = new RandomExpressions(choices, left.qualifyColumns("a0"));
+        String joinKeys = right.qualifyColumns("a1").stream()
+                .filter(column -> column.sql().startsWith("a1.k"))
+                .map(key -> leftValues.drawOfType(key.type(), 1) + " = " + key.sql())
+                .collect(Collectors.joining(" AND "));
+        String other = "a1.r::bigint + "
+                + new RandomExpressions(choices, right.qualifyColumns("a1")).drawOfType(ValueType.INTEGER, 1);
+        String guarded = choices.drawOneOf(
+                "CASE WHEN a0.r % 2 <> 0 THEN " + quotient + " ELSE " + other + " END",
+                "CASE a0.r % 2 WHEN 0 THEN " + other + " ELSE " + quotient + " END",
+                "coalesce(CASE WHEN a0.r % 2 = 0 THEN coalesce(" + other + ", 0) END, " + quotient + ")");
+        return new FromItem(
+                "SELECT a0.r AS c0, " + guarded + " AS c1 FROM " + left.sql() + " a0 LEFT JOIN " + right.sql()
+                        + " a1 ON " + joinKeys,
+                columns,
+                2);
+    }
+
     private FromItem drawSelect(FromItem from) {
         var expressions = new RandomExpressions(choices, from.columns());
         String clauses =

@@ -10,8 +10,6 @@ import io.lockstep.testing.process.TestCluster;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -30,27 +28,6 @@ class SessionEdgeCaseIT {
     @BeforeAll
     static void startCluster() throws IOException {
         cluster = TestCluster.start("--node-memory", "1g", "--shards", "8");
-    }
-
-    @Test
-    void referencesToOneWithQueryAgree() throws SQLException {
-        try (SqlSession session = new SqlSession(cluster.connect(0))) {
-            session.execute(
-                    "SET lockstep.atomicity = 'per_key'",
-                    "SET lockstep.wait_timeout = '2min'",
-                    "CREATE TABLE sales (id int PRIMARY KEY, seller_id int, amount double precision)",
-                    "INSERT INTO sales SELECT g, g % 5, g * 7919 % 10007 / 100.0 FROM generate_series(1, 2000) g");
-            Set<String> results = new TreeSet<>();
-            for (int i = 0; i < 300; i++) {
-                results.add(
-                        session.query(
-                                "WITH revenue AS MATERIALIZED (SELECT seller_id, sum(amount) AS total FROM sales GROUP BY 1)"
-                                        + " SELECT bool_and(a.total = b.total) FROM revenue a JOIN revenue b USING (seller_id)"));
-            }
-
-            knownBug.expectIntermittentFailure("\"f\"");
-            assertThat(results).containsExactly("t");
-        }
     }
 
     @Test

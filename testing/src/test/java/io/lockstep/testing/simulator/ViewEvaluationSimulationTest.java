@@ -8,6 +8,8 @@ import io.lockstep.simulation.SimulatedNetwork;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Views and their audit over rows that are hard to evaluate or to compare. */
 class ViewEvaluationSimulationTest extends ScriptedSimulationBase {
@@ -29,7 +31,6 @@ class ViewEvaluationSimulationTest extends ScriptedSimulationBase {
                 "INSERT INTO orders VALUES (7, 2, 0, 0)");
         String result = session.query("SELECT unit_price FROM unit_prices WHERE id = 7");
 
-        knownBug.expectFailure("ERROR 22012");
         assertThat(result).isEqualTo("70");
     }
 
@@ -48,8 +49,35 @@ class ViewEvaluationSimulationTest extends ScriptedSimulationBase {
         assertThat(session.execute("SELECT number FROM numbers")).isEqualTo("42");
         String result = session.query("SELECT number FROM large_numbers WHERE id = 7");
 
-        knownBug.expectFailure("ERROR 22P02");
         assertThat(result).isEqualTo("42");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM integer_properties WHERE value::integer > 10",
+                "SELECT id FROM joined_properties WHERE value::integer > 10",
+                "SELECT p.id FROM joined_properties p JOIN limits l ON l.id = p.value::integer WHERE l.id = 42",
+                "WITH numbers AS MATERIALIZED (SELECT id, value::integer AS number FROM properties JOIN kinds USING (kind)"
+                        + " WHERE is_numeric) SELECT id FROM numbers WHERE number > 10"
+            })
+    void filterSkipsRowsThatItsInputExcludes(String query) {
+        session.execute(
+                "SET lockstep.atomicity = 'per_key'",
+                "CREATE TABLE kinds (kind text PRIMARY KEY, is_numeric boolean)",
+                "CREATE TABLE properties (id int PRIMARY KEY, kind text, value text)",
+                "CREATE TABLE limits (id int PRIMARY KEY)",
+                "CREATE MATERIALIZED VIEW integer_properties AS SELECT * FROM properties WHERE kind = 'integer'",
+                "CREATE MATERIALIZED VIEW joined_properties AS SELECT id, value FROM properties JOIN kinds USING (kind)",
+                "CREATE MATERIALIZED VIEW results AS " + query,
+                "INSERT INTO kinds VALUES ('integer', true)",
+                "INSERT INTO limits VALUES (42)",
+                "INSERT INTO properties VALUES (7, 'integer', '42'), (8, 'text', 'red'), (9, NULL, 'blue')");
+
+        assertThat(session.query("SELECT id FROM results")).isEqualTo("7");
+        assertThat(session.query(query)).isEqualTo("7");
+        assertThat(session.query("SELECT lockstep.verify('results') ->> 'mismatch_count'"))
+                .isEqualTo("0");
     }
 
     @Test

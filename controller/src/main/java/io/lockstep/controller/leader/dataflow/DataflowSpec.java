@@ -20,7 +20,13 @@ import java.util.List;
 
 /** What a catalog requires a dataflow to compute. The components are those of {@link DataflowDefinition}. */
 public record DataflowSpec(
-        int relationId, String relationName, int indexId, Plan plan, List<SortKey> keys, boolean flat) {
+        int relationId,
+        String relationName,
+        int indexId,
+        Plan plan,
+        List<SortKey> keys,
+        boolean flat,
+        int compilerVersion) {
     private static final List<SortKey> IMPLICIT_KEYS = List.of(SortKey.ascending(0));
 
     /** Returns the declared indexes of a table or valid view, or the implicit index of a view without any. */
@@ -54,13 +60,21 @@ public record DataflowSpec(
 
     private static DataflowSpec create(Catalog catalog, int relationId, int indexId, List<SortKey> keys) {
         View view = catalog.findView(relationId);
+        int compilerVersion = DataflowDefinition.selectCompilerVersion(catalog.featureVersion());
         if (view == null) {
             Table table = catalog.getTable(relationId);
-            return new DataflowSpec(relationId, table.name(), indexId, Plans.scanTable(table), keys, true);
+            return new DataflowSpec(
+                    relationId, table.name(), indexId, Plans.scanTable(table), keys, true, compilerVersion);
         }
         boolean flat = view.isFlat() || indexId == DataflowDefinition.CHANGE_FEED_INDEX_ID;
         return new DataflowSpec(
-                relationId, view.name(), indexId, Plans.inlineViews(Plans.scanView(view), catalog), keys, flat);
+                relationId,
+                view.name(),
+                indexId,
+                Plans.inlineViews(Plans.scanView(view), catalog),
+                keys,
+                flat,
+                compilerVersion);
     }
 
     /** Turns a planner defect into a failed statement; once committed, the dataflow would stop all its nodes. */
@@ -79,7 +93,8 @@ public record DataflowSpec(
         DataflowDefinition definition = dataflow.definition();
         return definition.indexId() == indexId
                 && (definition.flat() ? needsFlatLayout() : !flat)
-                && Arrays.equals(computeFingerprint(definition.plan()), computeFingerprint(plan));
+                && Arrays.equals(computeFingerprint(definition.plan()), computeFingerprint(plan))
+                && definition.hasLayoutOf(compilerVersion);
     }
 
     DataflowDefinition createDefinition(long dataflowId, Cut startCut, int projectorPartitions, int viewPartitions) {
@@ -93,7 +108,8 @@ public record DataflowSpec(
                 needsFlatLayout(),
                 startCut,
                 projectorPartitions,
-                viewPartitions);
+                viewPartitions,
+                compilerVersion);
     }
 
     private boolean needsFlatLayout() {
