@@ -9,17 +9,23 @@ import io.lockstep.controller.state.LedgerRecord.Session;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 
 /** The advisory locks and change feeds that client sessions own, and their release when a gateway disappears. */
 final class SessionResources {
     private static final long OWNER_TIMEOUT_NANOS = SECONDS.toNanos(30);
+    private static final long MAX_UNRECORDED_SILENCE_NANOS = SECONDS.toNanos(1);
     private static final int MAX_LOCKS = 10_000;
     private static final int MAX_CHANGE_FEEDS = 64;
 
     private final Draft draft;
     private final NodeTracker nodes;
+
+    /** A node can request a lock before its first heartbeat after a partition, so the timeout starts at the grant. */
+    private final Map<AdvisoryLock, Long> recentGrantNanos = new HashMap<>();
 
     SessionResources(Draft draft, NodeTracker nodes) {
         this.draft = draft;
@@ -43,6 +49,9 @@ final class SessionResources {
         }
         checkLimit(locks.size(), MAX_LOCKS, "advisory locks");
         draft.put(requested);
+        if (nodes.getSilenceNanos(requested.owner().nodeId()) > MAX_UNRECORDED_SILENCE_NANOS) {
+            recentGrantNanos.put(requested, draft.loop().nowNanos());
+        }
         return true;
     }
 
@@ -67,8 +76,9 @@ final class SessionResources {
     }
 
     void releaseOrphans() {
+        recentGrantNanos.values().removeIf(grantNanos -> draft.loop().nowNanos() - grantNanos > OWNER_TIMEOUT_NANOS);
         for (AdvisoryLock lock : draft.ledger().list(AdvisoryLock.class)) {
-            if (isOrphaned(lock.owner())) {
+            if (isOrphaned(lock.owner()) && !(recentGrantNanos.containsKey(lock) && isRegistered(lock.owner()))) {
                 draft.remove(lock);
             }
         }
@@ -80,8 +90,11 @@ final class SessionResources {
     }
 
     boolean isOrphaned(Session owner) {
-        return !nodes.isRegistered(owner.nodeId(), owner.incarnation())
-                || nodes.getSilenceNanos(owner.nodeId()) > OWNER_TIMEOUT_NANOS;
+        return !isRegistered(owner) || nodes.getSilenceNanos(owner.nodeId()) > OWNER_TIMEOUT_NANOS;
+    }
+
+    private boolean isRegistered(Session owner) {
+        return nodes.isRegistered(owner.nodeId(), owner.incarnation());
     }
 
     private static void checkLimit(int count, int limit, String resource) {

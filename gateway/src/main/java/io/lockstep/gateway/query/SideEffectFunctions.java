@@ -52,6 +52,14 @@ final class SideEffectFunctions {
         };
     }
 
+    /** Releases the lock, if any, that a call has taken without the client learning of it. */
+    static void undoCall(Session session, String name, Object[] arguments, @Nullable Object result) {
+        if (name.equals("pg_advisory_lock")
+                || (name.equals("pg_try_advisory_lock") && result instanceof Boolean isAcquired && isAcquired)) {
+            session.getAdvisoryLocks().undoLock(Arrays.toString(arguments));
+        }
+    }
+
     private static LoopFuture<String> setConfig(Session session, Object[] arguments) {
         if (!(arguments[0] instanceof String name)) {
             throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");

@@ -126,6 +126,7 @@ public final class StatementContext implements EvaluationContext {
         }
         Call call = calls.get(callCount++);
         if (!call.name.equals(name) || !call.arguments.equals(Arrays.asList(arguments))) {
+            undoCallsFrom(0);
             throw SqlException.unsupported("calling " + name + " for rows in an undefined order")
                     .withHint("Add ORDER BY in a subquery.");
         }
@@ -168,10 +169,26 @@ public final class StatementContext implements EvaluationContext {
         callCount = 0;
         LoopFuture<T> outcome = Futures.call(attempt);
         if (outcome.hasSucceeded()) {
+            undoCallsFrom(callCount);
             return outcome;
         }
-        return outcome.exceptionallyCompose(failure -> calls != null && Futures.isError(failure, RESTART)
-                ? calls.getLast().result.thenCompose(_ -> runRestartable(attempt))
-                : outcome);
+        return outcome.handleCompose((_, failure) -> {
+            if (failure == null) {
+                undoCallsFrom(callCount);
+            } else if (calls != null && Futures.isError(failure, RESTART)) {
+                return calls.getLast().result.thenCompose(_ -> runRestartable(attempt));
+            }
+            return outcome;
+        });
+    }
+
+    /** An attempt reads newer rows than the one before, so it may lack those for which that one made calls. */
+    private void undoCallsFrom(int index) {
+        while (calls != null && calls.size() > index) {
+            Call call = calls.removeLast();
+            if (call.result.hasSucceeded()) {
+                SideEffectFunctions.undoCall(session, call.name, call.arguments.toArray(), call.result.resultNow());
+            }
+        }
     }
 }

@@ -1,6 +1,7 @@
 package io.lockstep.gateway.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
@@ -21,6 +22,9 @@ public final class AdvisoryLocks {
     private static final int MAX_LOCK_COUNT = 1024;
     private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
+    /** An older grant may expire before the {@link LockWatchdog} notices, so it is requested again. */
+    private static final long MAX_GRANT_AGE_NANOS = SECONDS.toNanos(5);
+
     private static final SqlError LOCKS_LOST = new SqlError(
             SqlState.CONNECTION_FAILURE,
             "terminating connection because its advisory locks may have expired while the node had no contact with the controller");
@@ -29,6 +33,16 @@ public final class AdvisoryLocks {
     private final LockWatchdog watchdog;
     private final Multiset<String> sessionLocks = LinkedHashMultiset.create();
     private final Set<String> transactionLocks = new LinkedHashSet<>();
+
+    /** What the running statement has added to {@link #sessionLocks}. */
+    private final Multiset<String> statementLocks = LinkedHashMultiset.create();
+
+    /** What it has removed of the earlier statements' acquisitions. */
+    private final Multiset<String> statementUnlocks = LinkedHashMultiset.create();
+
+    /** The unlocks of its abandoned attempts, which cannot be undone and so are not repeated. */
+    private final Multiset<String> completedUnlocks = LinkedHashMultiset.create();
+
     /** Requests are sent one at a time, so that a late unlock cannot release a newer acquisition. */
     private LoopFuture<?> lastRequest = LoopFuture.DONE;
 
@@ -56,6 +70,7 @@ public final class AdvisoryLocks {
                 releaseIfUnused(key);
             } else if (isAcquired) {
                 (isTransactionScoped ? transactionLocks : sessionLocks).add(key);
+                statementLocks.add(key, isTransactionScoped ? 0 : 1);
                 watchdog.start();
             }
             session.cancellation().throwIfCancelled();
@@ -80,14 +95,38 @@ public final class AdvisoryLocks {
 
     /** Undoes one session-level acquisition, and returns whether there was one. */
     public LoopFuture<Boolean> unlock(String key) {
-        boolean wasHeld = sessionLocks.remove(key);
-        if (wasHeld) {
+        boolean isReplay = !statementLocks.contains(key) && completedUnlocks.remove(key);
+        boolean wasHeld = isReplay || sessionLocks.remove(key);
+        if (wasHeld && !statementLocks.remove(key)) {
+            statementUnlocks.add(key);
+        }
+        if (wasHeld && !isReplay) {
             releaseIfUnused(key);
         }
         return lastRequest.thenApply(_ -> wasHeld);
     }
 
+    /** Undoes one session-level acquisition by the running statement, if it has not unlocked it. */
+    public void undoLock(String key) {
+        if (statementLocks.remove(key) && sessionLocks.remove(key)) {
+            releaseIfUnused(key);
+        }
+    }
+
+    void beginStatement() {
+        statementLocks.clear();
+        statementUnlocks.clear();
+        completedUnlocks.clear();
+    }
+
+    void restartStatement() {
+        List.copyOf(statementLocks).forEach(this::undoLock);
+        completedUnlocks.addAll(statementUnlocks);
+        statementUnlocks.clear();
+    }
+
     public LoopFuture<?> releaseSessionLocks() {
+        statementLocks.clear();
         return releaseAll(sessionLocks.elementSet());
     }
 
@@ -114,6 +153,7 @@ public final class AdvisoryLocks {
     }
 
     private LoopFuture<Boolean> sendTryLock(String key) {
+        long sentNanos = session.lane().loop().nowNanos();
         return session.lane()
                 .controller()
                 .tryLock(session.processId(), key, false)
@@ -122,7 +162,11 @@ public final class AdvisoryLocks {
                         // The outcome is unknown, so the lock may have been granted.
                         releaseIfUnused(key);
                     }
-                });
+                })
+                .thenCompose(
+                        isAcquired -> isAcquired && session.lane().loop().nowNanos() - sentNanos > MAX_GRANT_AGE_NANOS
+                                ? sendTryLock(key)
+                                : LoopFuture.completedFuture(isAcquired));
     }
 
     private void releaseIfUnused(String key) {

@@ -137,6 +137,19 @@ public final class Session {
         return advisoryLocks;
     }
 
+    public void beginStatement() {
+        if (advisoryLocks != null) {
+            advisoryLocks.beginStatement();
+        }
+    }
+
+    /** Must precede each further attempt of the running statement, which repeats its function calls. */
+    public void restartStatement() {
+        if (advisoryLocks != null) {
+            advisoryLocks.restartStatement();
+        }
+    }
+
     Stream<LockId> streamHeldLocks() {
         return Streams.concat(
                 schema.tableLocks().streamHeldLocks(),
@@ -155,6 +168,11 @@ public final class Session {
     /** Records that the running statement has sent or written rows, so that it can no longer start over. */
     public void recordProgress() {
         progress++;
+    }
+
+    /** Records that the writes since {@code earlierProgress} have been rolled back. */
+    public void restoreProgress(long earlierProgress) {
+        progress = earlierProgress;
     }
 
     public long progress() {

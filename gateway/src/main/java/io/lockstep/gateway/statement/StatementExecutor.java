@@ -75,6 +75,7 @@ public final class StatementExecutor {
         }
         portal.markStarted();
         retries = null;
+        session.beginStatement();
         CompiledStatement pageQuery = lazyTransaction.isStarted() || rowLimit != ResultCursor.ALL_ROWS
                 ? null
                 : pageReads.findStandaloneQuery(portal.statement());

@@ -32,6 +32,7 @@ final class StatementRetries {
             return LoopFuture.failedFuture(failure);
         }
         portal.close();
+        session.restartStatement();
         return isStale ? session.awaitCatalogAfter(catalogVersion) : advancePastExpiredCut();
     }
 

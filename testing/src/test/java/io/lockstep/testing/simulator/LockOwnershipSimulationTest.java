@@ -6,6 +6,7 @@ import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.simulation.SimulatedNetwork;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,7 +47,6 @@ class LockOwnershipSimulationTest extends ScriptedSimulationBase {
         boolean isHeldByOwner = isGranted && owner.query("SELECT 1").equals("1");
         boolean isHeldByOther = other.execute("SELECT pg_try_advisory_lock(1)").equals("t");
 
-        knownBug.expectFailure("[true, true]");
         assertThat(List.of(isHeldByOwner, isHeldByOther)).containsOnlyOnce(true);
     }
 
@@ -60,8 +60,43 @@ class LockOwnershipSimulationTest extends ScriptedSimulationBase {
         assertThat(owner.execute("SELECT pg_advisory_unlock(7)")).isEqualTo("t");
         String isFree = other.execute("SELECT pg_try_advisory_lock(7)");
 
-        knownBug.expectFailure("but was: \"f\"");
         assertThat(isFree).isEqualTo("t");
+    }
+
+    @Test
+    void advisoryLockHasOneHolderIfItsGrantPrecedesALongPause() {
+        delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(100));
+        owner.sendQuery("SELECT pg_try_advisory_lock(1)");
+        simulation.runFor(Duration.ofMillis(50));
+        simulation.node(GATEWAY_ID).pauseFor(Duration.ofSeconds(42));
+        runForSeconds(40);
+        assertThat(other.execute("SELECT pg_try_advisory_lock(1)")).isEqualTo("t");
+
+        assertThat(owner.awaitResult()).isNotEqualTo("t");
+    }
+
+    @Test
+    void advisoryLockIsReleasedIfItsRowIsDeletedDuringTheWait() {
+        other.execute("SELECT pg_advisory_lock(7)");
+        owner.sendQuery("SELECT k, pg_advisory_lock(k) FROM lines WHERE i = 1");
+        runForSeconds(2);
+        other.execute("DELETE FROM lines WHERE k = 7", "SELECT pg_advisory_unlock(7)");
+        boolean isHeldByOwner = owner.awaitResult().startsWith("7");
+        runForSeconds(1);
+        boolean isHeldByOther = other.execute("SELECT pg_try_advisory_lock(7)").equals("t");
+
+        assertThat(List.of(isHeldByOwner, isHeldByOther)).containsOnlyOnce(true);
+    }
+
+    @Test
+    void advisoryLockIsReleasedOnceIfItsStatementRestarts() {
+        owner.execute("SELECT pg_advisory_lock(7)", "SELECT pg_advisory_lock(7)");
+        owner.sendQuery("SELECT pg_advisory_unlock(k), pg_sleep(2) FROM lines WHERE i = 1");
+        runForSeconds(1);
+        other.execute("CREATE TABLE unrelated (id int PRIMARY KEY)");
+        assertThat(owner.awaitResult()).startsWith("t");
+
+        assertThat(other.execute("SELECT pg_try_advisory_lock(7)")).isEqualTo("f");
     }
 
     @Test
