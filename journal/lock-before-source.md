@@ -19,7 +19,7 @@ of 64 MiB. A transaction without writes now only locks the tables, and reads a c
 ## Cost
 
 Such a write takes one or two more requests, and holds its lock while it reads, which may include waiting for a cut. Like any open
-transaction it can get `40001` from a leader change. It uses its value even if it writes no row. Writes without a table subquery, a join or a per-row session function
+transaction it can get `40001` from a leader change. [A later change](write-lock-scope.md) narrowed these locks. Writes without a table subquery, a join or a per-row session function
 are unchanged. The latency was not measured.
 
 ## Test

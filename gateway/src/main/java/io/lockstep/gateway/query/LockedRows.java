@@ -2,6 +2,7 @@ package io.lockstep.gateway.query;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Lists;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
@@ -21,7 +22,6 @@ import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.ByteKey;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,11 +47,18 @@ public final class LockedRows {
 
     /** Reads the rows of {@code tables}, which are definitions in {@code catalog}. */
     static LoopFuture<LockedRows> readTables(Session session, Catalog catalog, List<Table> tables) {
+        Set<Integer> tableIds = Set.copyOf(Lists.transform(tables, Table::id));
+        return readTables(session, catalog, tables, new ScannedKeys(tableIds, ImmutableSetMultimap.of()));
+    }
+
+    /** Reads the rows of {@code tables} under those of {@code keys} that are locked. */
+    static LoopFuture<LockedRows> readTables(Session session, Catalog catalog, List<Table> tables, ScannedKeys keys) {
         Map<Integer, List<ShardCall>> calls = new TreeMap<>();
         for (Table table : tables) {
-            if (table.hasPrimaryKey()
-                    && !session.coordinator().rows().getLockedKeys().isEmpty()) {
-                calls.computeIfAbsent(table.id(), _ -> enqueueTableRead(session, catalog, table));
+            List<ByteKey> lockedKeys = listLockedKeys(session, table, keys);
+            if (!lockedKeys.isEmpty()) {
+                calls.computeIfAbsent(
+                        table.id(), _ -> enqueueQuery(session, catalog, Plans.scanTable(table), lockedKeys));
             }
         }
         return session.coordinator().rows().flush().thenApply(_ -> {
@@ -66,18 +73,23 @@ public final class LockedRows {
         });
     }
 
-    /** Locks {@code tables} under each of {@code keys}, in one request per key, without reading their rows. */
-    public static LoopFuture<Void> lockTables(
-            Session session, Catalog catalog, List<Table> tables, Collection<ByteKey> keys) {
+    /** Like {@link #readTables}, but only extends the locks to {@code tables}. */
+    static LoopFuture<Void> lockTables(Session session, Catalog catalog, List<Table> tables, ScannedKeys keys) {
         Set<Integer> tableIds = new HashSet<>();
         for (Table table : tables) {
-            if (!keys.isEmpty() && table.hasPrimaryKey() && tableIds.add(table.id())) {
-                Plan noRows = new Plan.Limit(Plans.scanTable(table), new Expression.Literal(0L, SqlType.BIGINT), null);
-                ShardPlan plan = ShardPlan.ofQuery(catalog, requireNonNull(ScanQuery.match(noRows)));
-                keys.forEach(key -> session.transaction().enqueue(key, ShardCall.ofQuery(plan, new byte[0])));
+            if (tableIds.add(table.id())) {
+                enqueueLocks(session, catalog, table, listLockedKeys(session, table, keys));
             }
         }
         return session.coordinator().rows().flush();
+    }
+
+    /** Makes the transaction's next request under each of {@code keys} lock {@code table}. */
+    public static void enqueueLocks(Session session, Catalog catalog, Table table, List<ByteKey> keys) {
+        if (!keys.isEmpty() && table.hasPrimaryKey()) {
+            Plan noRows = new Plan.Limit(Plans.scanTable(table), new Expression.Literal(0L, SqlType.BIGINT), null);
+            var _ = enqueueQuery(session, catalog, noRows, keys);
+        }
     }
 
     boolean hasTable(Table table) {
@@ -120,18 +132,24 @@ public final class LockedRows {
                 .thenApply(source -> RowSources.addCloseAction(source, memory::release));
     }
 
-    public static List<Table> listScannedTables(Plan plan) {
+    static List<Table> listScannedTables(Plan plan) {
         return Plans.getScans(plan).stream()
                 .filter(Plan.TableScan.class::isInstance)
                 .map(scan -> ((Plan.TableScan) scan).table())
                 .toList();
     }
 
-    private static List<ShardCall> enqueueTableRead(Session session, Catalog catalog, Table table) {
-        ShardPlan allRows = ShardPlan.ofQuery(catalog, requireNonNull(ScanQuery.match(Plans.scanTable(table))));
+    private static List<ByteKey> listLockedKeys(Session session, Table table, ScannedKeys keys) {
+        return session.coordinator().rows().getLockedKeys().stream()
+                .filter(key -> table.hasPrimaryKey() && keys.containsKey(table, key))
+                .toList();
+    }
+
+    private static List<ShardCall> enqueueQuery(Session session, Catalog catalog, Plan query, List<ByteKey> keys) {
+        ShardPlan plan = ShardPlan.ofQuery(catalog, requireNonNull(ScanQuery.match(query)));
         List<ShardCall> calls = new ArrayList<>();
-        for (ByteKey key : session.coordinator().rows().getLockedKeys()) {
-            calls.add(ShardCall.ofQuery(allRows, new byte[0]));
+        for (ByteKey key : keys) {
+            calls.add(ShardCall.ofQuery(plan, new byte[0]));
             session.transaction().enqueue(key, calls.getLast());
         }
         return calls;

@@ -2,10 +2,14 @@ package io.lockstep.gateway.query;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.session.Snapshot;
 import io.lockstep.gateway.session.Transaction;
-import io.lockstep.gateway.transaction.RowParticipant;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;
@@ -23,15 +27,17 @@ import io.lockstep.sql.plan.KeyRangeEvaluator;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ScanQuery;
+import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A query plan with the decision of where its rows come from. It belongs to one event loop. */
 public final class PreparedQuery {
+    private record KeyedPath(int tableId, AccessPath path) {}
+
     private final Catalog catalog;
     private final Plan plan;
     private final boolean scansAllShards;
@@ -39,7 +45,10 @@ public final class PreparedQuery {
     private final List<Table> scannedTables;
     private final @Nullable ScanQuery wholeQuery;
     /** The key ranges of the table scans that name their shard key values. */
-    private final List<AccessPath> keyedPaths = new ArrayList<>();
+    private final List<KeyedPath> keyedPaths = new ArrayList<>();
+
+    /** Has a table once for each of its other scans. */
+    private final Multiset<Integer> unkeyedTableIds = HashMultiset.create();
 
     private final @Nullable KeyedRead keyedRead;
     private final ScanCache scanCache;
@@ -66,12 +75,12 @@ public final class PreparedQuery {
         scannedTables = LockedRows.listScannedTables(plan);
         wholeQuery = ScanQuery.match(plan);
         scanCache = new ScanCache(plan);
+        scannedTables.forEach(table -> unkeyedTableIds.add(table.id()));
         var _ = KeyedRead.replaceScanQueries(plan, query -> {
             addKeyedPath(query);
             return null;
         });
-        scansAllShards =
-                storedScans.stream().filter(Plan.TableScan.class::isInstance).count() > keyedPaths.size();
+        scansAllShards = !unkeyedTableIds.isEmpty();
         boolean scansOnce = storedScans.size() == 1
                 && !Plans.containsExpression(
                         plan,
@@ -138,6 +147,19 @@ public final class PreparedQuery {
         return open(session, parameters).thenCompose(source -> RowSources.collectRows(session, source));
     }
 
+    public LoopFuture<ScannedKeys> evaluateScannedKeys(StatementContext context) {
+        return context.evaluate(() -> {
+            SetMultimap<ByteKey, Integer> tableIdsByKey = LinkedHashMultimap.create();
+            for (KeyedPath keyed : keyedPaths) {
+                new KeyRangeEvaluator(keyed.path)
+                        .evaluate(context)
+                        .forEach(range -> tableIdsByKey.put(
+                                new ByteKey(KeyCodec.encodeValue(range.partitionKey())), keyed.tableId));
+            }
+            return new ScannedKeys(unkeyedTableIds.elementSet(), tableIdsByKey);
+        });
+    }
+
     private LoopFuture<RowSource> openSource(StatementContext context) {
         Session session = context.session();
         if (storedScans.isEmpty()) {
@@ -148,7 +170,10 @@ public final class PreparedQuery {
         }
         return keyedRead
                 .evaluateKey(context)
-                .thenCompose(key -> key.isPresent() ? keyedRead.open(context, key.get()) : openScans(context));
+                .thenCompose(key ->
+                        key.isPresent() && !session.transaction().isolation().needsCutToRead(key.get())
+                                ? keyedRead.open(context, key.get())
+                                : openScans(context));
     }
 
     private LoopFuture<RowSource> openScans(StatementContext context) {
@@ -164,21 +189,25 @@ public final class PreparedQuery {
                     .thenCompose(_ -> session.token().confirmSchema(catalog.version()))
                     .thenApply(_ -> execute(context, null, LockedRows.NONE));
         }
-        return readLockedRows(session)
-                .thenCompose(lockedRows -> lockedRows.openSource(
-                        session,
-                        () -> coverKeyedShards(context)
-                                .thenCompose(_ -> transaction.isolation().acquireSnapshot(isLatest))
-                                .thenApply(snapshot -> executeAtSnapshot(context, snapshot, lockedRows))));
+        return evaluateScannedKeys(context)
+                .thenCompose(keys -> readLockedRows(session, keys)
+                        .thenCompose(lockedRows -> lockedRows.openSource(
+                                session,
+                                () -> coverKeyedShards(session, keys)
+                                        .thenCompose(
+                                                _ -> transaction.isolation().acquireSnapshot(isLatest))
+                                        .thenApply(snapshot -> executeAtSnapshot(context, snapshot, lockedRows)))));
     }
 
     /** Without uncommitted writes the cut has the locked rows, since it covers the position that the lock returns. */
-    private LoopFuture<LockedRows> readLockedRows(Session session) {
-        RowParticipant rows = session.coordinator().rows();
-        return rows.hasWrites()
-                ? LockedRows.readTables(session, catalog, scannedTables)
-                : LockedRows.lockTables(session, catalog, scannedTables, rows.getLockedKeys())
-                        .thenApply(_ -> LockedRows.NONE);
+    private LoopFuture<LockedRows> readLockedRows(Session session, ScannedKeys keys) {
+        if (session.transaction().isolation().holdsOneCut()
+                && !session.coordinator().rows().hasWrites()) {
+            return LoopFuture.completedFuture(LockedRows.NONE);
+        }
+        return session.coordinator().rows().hasWrites()
+                ? LockedRows.readTables(session, catalog, scannedTables, keys)
+                : LockedRows.lockTables(session, catalog, scannedTables, keys).thenApply(_ -> LockedRows.NONE);
     }
 
     private RowSource executeAtSnapshot(StatementContext context, Snapshot snapshot, LockedRows lockedRows) {
@@ -203,30 +232,29 @@ public final class PreparedQuery {
     }
 
     /** Makes the cut cover the latest state of the shards whose keys the query names, which keeps it linearizable. */
-    private LoopFuture<Void> coverKeyedShards(StatementContext context) {
-        Session session = context.session();
+    private static LoopFuture<Void> coverKeyedShards(Session session, ScannedKeys keys) {
         if (session.transaction().isolation().getHeldSnapshot() != null) {
             return LoopFuture.DONE;
         }
-        return context.evaluate(() -> evaluateShardKeys(context)
-                        .map(key -> session.lane().shards().shardOf(key.bytes()))
-                        .distinct()
-                        .toList())
+        return SessionWork.compute(
+                        session,
+                        () -> keys.tableIdsByKey().keySet().stream()
+                                .map(key -> {
+                                    ValueCosts.chargeValue(key.bytes(), 1);
+                                    return session.lane().shards().shardOf(key.bytes());
+                                })
+                                .distinct()
+                                .toList())
                 .thenCompose(shardIds -> LoopFuture.allOf(
                         shardIds.stream().map(session.token()::readPosition).toList()));
-    }
-
-    private Stream<ByteKey> evaluateShardKeys(StatementContext context) {
-        return keyedPaths.stream()
-                .flatMap(path -> new KeyRangeEvaluator(path).evaluate(context).stream())
-                .map(range -> new ByteKey(KeyCodec.encodeValue(range.partitionKey())));
     }
 
     private void addKeyedPath(ScanQuery query) {
         if (query.scan() instanceof Plan.TableScan scan) {
             AccessPath path = query.getAccessPath(scan.table().getPrimaryKeyOrder());
             if (!path.prefix().isEmpty()) {
-                keyedPaths.add(path);
+                keyedPaths.add(new KeyedPath(scan.table().id(), path));
+                unkeyedTableIds.remove(scan.table().id());
             }
         }
     }

@@ -57,7 +57,7 @@ public final class Transaction implements TransactionContext {
     }
 
     /** Returns whether this transaction may have statements after the current one, even outside a block. */
-    boolean mayContinue() {
+    public boolean mayContinue() {
         return session.coordinator().isInBlock()
                 || isContinuedByQuery
                 || session.connection().isInPipeline();

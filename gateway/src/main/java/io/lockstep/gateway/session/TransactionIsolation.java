@@ -6,6 +6,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.plan.SessionCommand.Isolation;
 import io.lockstep.sql.plan.SessionCommand.TransactionModes;
+import io.lockstep.storage.ByteKey;
 import org.jspecify.annotations.Nullable;
 
 /** The modes of a session's current transaction, the accesses that they allow, and the cut that it may hold. */
@@ -59,11 +60,25 @@ public final class TransactionIsolation {
 
     /** Returns whether a read must hold the lock on its shard key value. */
     public boolean locksReads() {
-        return isRepeatableWriter() && (isBlockOrWrite() || (transaction.mayContinue() && !hasReadWithoutLock));
+        return isRepeatableWriter()
+                && (isBlockOrWrite() || ((hasLock() || transaction.mayContinue()) && !hasReadWithoutLock));
+    }
+
+    /** Returns whether a query string or pipeline that has only read under another value must read {@code key} at a cut. */
+    public boolean needsCutToRead(ByteKey key) {
+        return isRepeatableWriter()
+                && !isBlockOrWrite()
+                && session.coordinator().rows().isAdditionalKey(key);
     }
 
     private boolean isBlockOrWrite() {
-        return session.coordinator().isInBlock() || session.coordinator().rows().isActive() || hasWrite;
+        return session.coordinator().isInBlock()
+                || hasWrite
+                || session.coordinator().rows().hasWrites();
+    }
+
+    private boolean hasLock() {
+        return session.coordinator().rows().isActive();
     }
 
     private boolean isRepeatableWriter() {
@@ -96,7 +111,8 @@ public final class TransactionIsolation {
         if (isRepeatableWriter() && isBlockOrWrite()) {
             throw createIsolationError();
         }
-        hasImplicitCut |= needsImplicitCut();
+        // The rows that were read under the lock are the same at the cut, since the lock lasts until the commit.
+        hasImplicitCut |= needsImplicitCut() || (isRepeatableWriter() && hasLock());
         hasReadWithoutLock = true;
     }
 

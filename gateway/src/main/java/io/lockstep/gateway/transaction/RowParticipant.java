@@ -17,6 +17,7 @@ import io.lockstep.storage.ByteKey;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -146,6 +147,22 @@ public final class RowParticipant implements Participant {
             long callBytes = call.countPackedBytes();
             unsentBytes += callBytes;
             totalBytes += callBytes;
+        }
+    }
+
+    /** Unlocks those of {@code shardKeys} that have no writes. All must have been added after the last savepoint. */
+    public void releaseUnwrittenKeys(Collection<ByteKey> shardKeys) {
+        Set<KeyTransaction> released = new HashSet<>();
+        for (ByteKey shardKey : shardKeys) {
+            KeyTransaction key = findKey(shardKey);
+            if (key != null && !key.hasWrites) {
+                key.shardTransaction.rollback();
+                released.add(key);
+            }
+        }
+        removeKeys(released::contains);
+        if (keys.isEmpty()) {
+            usedTableIds.clear();
         }
     }
 
@@ -293,6 +310,7 @@ public final class RowParticipant implements Participant {
         }
         removeKeys(released::contains);
         round.clearFailure();
+        isPrepared = false;
         unsentCallCount = 0;
         unsentBytes = 0;
     }

@@ -40,6 +40,11 @@ final class ComputedParameters {
                                 expression -> Expressions.anyMatch(expression, Expression.Parameter.class::isInstance));
     }
 
+    @Nullable
+    PreparedQuery getQuery() {
+        return query;
+    }
+
     /**
      * Returns the values as a packed row.
      *

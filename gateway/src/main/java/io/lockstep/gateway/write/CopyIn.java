@@ -51,7 +51,8 @@ public final class CopyIn implements CopyInHandler {
                 tableName,
                 command.columns(),
                 session.settings().timeZone());
-        CopyIn copy = new CopyIn(session, decoder, new RowStreamWriter(session, insert, new Object[0], new byte[0]));
+        CopyIn copy =
+                new CopyIn(session, decoder, new RowStreamWriter(session, insert, new Object[0], new byte[0], null));
         session.cancellation().throwIfCancelled();
         session.recordProgress();
         LoopFuture<Void> input = session.cancellation()

@@ -26,18 +26,22 @@ import io.lockstep.sql.plan.ImmutableKey;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An INSERT, UPDATE or DELETE, compiled as far as the gateway needs to route it. It belongs to one event loop. */
 public final class PreparedWrite implements ShardCall.Replanner {
     /** A key that is copied from fewer parameter bytes is too cheap to need the work meter. */
     private static final int MAX_UNMETERED_BYTES = 16 << 10;
+
+    static final ByteKey NULL_KEY = new ByteKey(KeyCodec.encodeValue(null));
 
     private final Command.Write command;
     private final Function<Catalog, Command.Write> rebinder;
@@ -84,7 +88,10 @@ public final class PreparedWrite implements ShardCall.Replanner {
                 ? null
                 : new ComputedParameters(catalog, command.computedParameters());
         source = command.source() == null ? null : new PreparedQuery(catalog, command.source());
-        locks = command.lockKeys() == null ? null : new WriteLocks(catalog, command, command.lockKeys());
+        PreparedQuery reads = source != null || computedParameters == null ? source : computedParameters.getQuery();
+        locks = command.lockKeys() == null || reads == null
+                ? null
+                : new WriteLocks(catalog, table, reads, command.lockKeys());
         mayChangeImmutableKey = command.plan()
                 .mayChangeColumns(table, ImmutableKey.of(catalog, table).columns());
         firstKeyChange = command.keyChangeCheck() == null
@@ -100,30 +107,39 @@ public final class PreparedWrite implements ShardCall.Replanner {
     /** Queues the statement in the session's transaction. */
     public LoopFuture<WriteOutcome> execute(Session session, PackedParameters parameters) {
         session.transaction().isolation().recordWrite();
-        PreparedQuery query = source;
-        if (query != null) {
+        if (source == null && computedParameters == null) {
+            return enqueueWrite(session, parameters.toByteArray());
+        }
+        Function<@Nullable LockingWrite, LoopFuture<WriteOutcome>> body;
+        if (source != null) {
             Object[] values = parameters.decode();
-            return acquireLocks(session, parameters).thenCompose(_ -> writeSourceRows(session, query, values));
+            body = locking -> writeSourceRows(session, values, locking);
+        } else {
+            byte[] packed = parameters.toByteArray();
+            body = locking -> writeComputedRow(session, packed, locking);
         }
-        byte[] packed = parameters.toByteArray();
-        ComputedParameters computation = computedParameters;
-        if (computation == null) {
-            return enqueueWrite(session, packed);
-        }
-        return acquireLocks(session, parameters)
-                .thenCompose(
-                        _ -> computation.computeValues(session, () -> MeteredRows.decodeRow(packed, 0, packed.length)))
-                .thenCompose(computed -> enqueueWrite(session, Bytes.concat(packed, computed)));
+        return locks == null ? body.apply(null) : LockingWrite.execute(session, locks, parameters.decode(), body);
     }
 
-    private LoopFuture<Void> acquireLocks(Session session, PackedParameters parameters) {
-        return locks == null ? LoopFuture.DONE : locks.acquireLocks(session, parameters.decode());
-    }
-
-    private LoopFuture<WriteOutcome> writeSourceRows(Session session, PreparedQuery query, Object[] parameters) {
+    private LoopFuture<WriteOutcome> writeSourceRows(
+            Session session, Object[] parameters, @Nullable LockingWrite locking) {
         return SessionWork.compute(session, () -> usedParameters.encodeValues(parameters))
-                .thenCompose(packed -> query.open(session, parameters)
-                        .thenCompose(rows -> new RowStreamWriter(session, this, parameters, packed).writeAll(rows)));
+                .thenCompose(packed -> requireNonNull(source)
+                        .open(session, parameters)
+                        .thenCompose(rows ->
+                                new RowStreamWriter(session, this, parameters, packed, locking).writeAll(rows)));
+    }
+
+    private LoopFuture<WriteOutcome> writeComputedRow(Session session, byte[] packed, @Nullable LockingWrite locking) {
+        return requireNonNull(computedParameters)
+                .computeValues(session, () -> MeteredRows.decodeRow(packed, 0, packed.length))
+                .thenCompose(computed -> {
+                    byte[] parameters = Bytes.concat(packed, computed);
+                    LoopFuture<Void> check = locking == null
+                            ? LoopFuture.DONE
+                            : computeShardKey(session, parameters).thenAccept(key -> locking.checkKeys(Stream.of(key)));
+                    return check.thenCompose(_ -> enqueueWrite(session, parameters));
+                });
     }
 
     private LoopFuture<WriteOutcome> enqueueWrite(Session session, byte[] parameters) {
@@ -211,6 +227,9 @@ public final class PreparedWrite implements ShardCall.Replanner {
     }
 
     private WriteOutcome enqueueCall(Session session, ByteKey key, byte[] parameters) {
+        if (!(plan instanceof WritePlan.Insert) && key.equals(NULL_KEY)) {
+            return new CombinedOutcome(List.of(), 0);
+        }
         ShardCall call = createCall(parameters);
         session.transaction().enqueue(key, call);
         return call;

@@ -57,6 +57,7 @@ final class RowStreamWriter {
     private final PreparedWrite write;
     private final Object[] statementParameters;
     private final byte[] parameters;
+    private final @Nullable LockingWrite locking;
     private final SourceRow row;
     private final boolean allowsBulk;
     private final int maxBufferedRows;
@@ -75,7 +76,13 @@ final class RowStreamWriter {
     private @Nullable BulkWriter bulkWriter;
 
     /** {@code parameters} has those of the {@code statementParameters} that the write plan reads. */
-    RowStreamWriter(Session session, PreparedWrite write, Object[] statementParameters, byte[] parameters) {
+    RowStreamWriter(
+            Session session,
+            PreparedWrite write,
+            Object[] statementParameters,
+            byte[] parameters,
+            @Nullable LockingWrite locking) {
+        this.locking = locking;
         this.session = session;
         this.memory = session.connection().memory().createAllocation("the rows of a write");
         this.write = write;
@@ -190,6 +197,7 @@ final class RowStreamWriter {
 
     /** Runs a bulk write whose key changes only the shards can find, so that their refusal precedes all its commits. */
     private LoopFuture<WriteOutcome> commitBufferInOneTransaction() {
+        checkBufferedKeys();
         session.transaction().isolation().checkSecondKey();
         session.recordProgress();
         return session.coordinator()
@@ -201,6 +209,9 @@ final class RowStreamWriter {
 
     private LoopFuture<Void> startBulkWrite() {
         session.transaction().isolation().checkSecondKey();
+        if (locking != null) {
+            locking.releaseSearchedKeys();
+        }
         return write.checkKeyChanges(session, statementParameters).thenCompose(_ -> moveBufferToBulkWriter());
     }
 
@@ -235,6 +246,7 @@ final class RowStreamWriter {
 
     /** Makes one call of each run of equal keys, which keeps RETURNING rows in the order of the source. */
     private void enqueueBuffer(boolean hasLastRow) {
+        checkBufferedKeys();
         session.recordProgress();
         ByteWriter packedRows = new ByteWriter();
         for (int i = 0; i < buffer.size(); i++) {
@@ -248,6 +260,12 @@ final class RowStreamWriter {
         }
         buffer.clear();
         bufferedBytes = 0;
+    }
+
+    private void checkBufferedKeys() {
+        if (locking != null && calls.isEmpty()) {
+            locking.checkKeys(buffer.stream().map(BufferedRow::shardKey));
+        }
     }
 
     private void enqueueCall(ByteKey shardKey, byte[] packedRows, boolean isPartial) {

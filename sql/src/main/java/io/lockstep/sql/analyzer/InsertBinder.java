@@ -63,17 +63,23 @@ final class InsertBinder {
         return WriteTarget.createCommand(addLockKey(write, row, parameterCount), returning);
     }
 
-    /** Makes {@code write} lock first if it reads tables, and the shard key value in {@code row} is constant. */
+    /** Makes {@code write} lock the shard key value in {@code row} first if it reads tables. */
     private Command.Write addLockKey(Command.Write write, List<Expression> row, int parameterCount) {
-        Plan source = write.source() == null ? Plans.SINGLE_ROW : write.source();
-        if (!LockKeyPlanner.scansTables(new Plan.Project(source, write.computedParameters()))) {
+        if (LockKeyPlanner.countTableScans(LockKeyPlanner.combineReads(write)) == 0) {
             return write;
         }
+        Plan rows = Plans.SINGLE_ROW;
         Expression key = row.get(table.getShardKeyColumn());
-        return write.withLockKeys(LockKeyPlanner.planKey(
-                key instanceof Expression.Parameter parameter && parameter.index() >= parameterCount
-                        ? LockKeyPlanner.findConstant(source, parameter.index() - parameterCount)
-                        : key));
+        Expression constant = key;
+        if (write.source() != null
+                && key instanceof Expression.Parameter parameter
+                && parameter.index() >= parameterCount) {
+            rows = write.source();
+            key = Plans.getColumnReferences(rows).get(parameter.index() - parameterCount);
+            constant = LockKeyPlanner.findConstant(rows, parameter.index() - parameterCount);
+        }
+        Command.LockKeys named = LockKeyPlanner.planNamedKey(constant);
+        return write.withLockKeys(named != null ? named : LockKeyPlanner.planKeySearch(write, rows, key));
     }
 
     private Command.Write createRepeatedWrite(

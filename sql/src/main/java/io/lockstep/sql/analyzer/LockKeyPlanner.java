@@ -3,29 +3,56 @@ package io.lockstep.sql.analyzer;
 import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.Command.LockKeys;
+import io.lockstep.sql.plan.Optimizer;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ShardKeyFilter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Plans the query for the shard key values that a write fixes, so that they can be locked before it reads tables. */
+/** Plans how to find the shard key values of a write, so that they can be locked before it reads tables. */
 final class LockKeyPlanner {
     private LockKeyPlanner() {}
 
-    /** Returns a query for the values that {@code filter} names, or null if they depend on stored rows. */
-    static @Nullable Plan planNamedKeys(ShardKeyFilter filter) {
+    /** Returns the values that {@code filter} names, or null if they depend on stored rows. */
+    static @Nullable LockKeys planNamedKeys(ShardKeyFilter filter) {
         Expression array = filter.valueArray();
-        return array != null && isConstant(array) ? selectElements(array) : planKey(filter.value());
+        return array != null && isConstant(array)
+                ? new LockKeys(selectElements(array), true)
+                : planNamedKey(filter.value());
     }
 
-    /** Returns a query for {@code key}, or null unless it is constant during a statement. */
-    static @Nullable Plan planKey(@Nullable Expression key) {
-        return key != null && isConstant(key) ? new Plan.Project(Plans.SINGLE_ROW, List.of(key)) : null;
+    /** Returns null unless {@code key} is constant during a statement. */
+    static @Nullable LockKeys planNamedKey(@Nullable Expression key) {
+        return key != null && isConstant(key)
+                ? new LockKeys(new Plan.Project(Plans.SINGLE_ROW, List.of(key)), true)
+                : null;
     }
 
-    static boolean scansTables(Plan plan) {
-        return Plans.getScans(plan).stream().anyMatch(Plan.TableScan.class::isInstance);
+    /** Plans the search for the values of {@code key} in {@code rows}. Returns null if a volatile call decides them. */
+    static @Nullable LockKeys planKeySearch(Command.Write write, Plan rows, Expression key) {
+        if (rows instanceof Plan.Project project) {
+            return planKeySearch(write, project.input(), Expressions.substituteColumns(key, project.expressions()));
+        }
+        Plan keys = new Plan.Distinct(new Plan.Project(rows, List.of(key)));
+        if (Expressions.callsVolatileFunction(keys)) {
+            return null;
+        }
+        boolean hasSideEffects = Plans.containsExpression(combineReads(write), Expressions::isSideEffectCall);
+        return new LockKeys(hasSideEffects ? Optimizer.optimizeQuery(keys) : null, false);
+    }
+
+    /** Returns a plan that contains the source and the computed parameters of {@code write}. */
+    static Plan combineReads(Command.Write write) {
+        return new Plan.Project(write.source() == null ? Plans.SINGLE_ROW : write.source(), write.computedParameters());
+    }
+
+    static long countTableScans(Plan plan) {
+        return Plans.getScans(plan).stream()
+                .filter(Plan.TableScan.class::isInstance)
+                .count();
     }
 
     /** Returns a query for the elements of {@code array} that are not null. */

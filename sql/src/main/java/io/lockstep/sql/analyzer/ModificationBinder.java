@@ -108,12 +108,12 @@ final class ModificationBinder {
         List<Expression> residual = filter.otherConjuncts();
         Expression singleKey = filter.value();
         if (singleKey != null) {
-            return new Command.Write(
-                            createPlan(List.of(hoister.hoistShardKey(singleKey)), hoister.hoistAll(residual), hoister),
-                            null,
-                            hoister.getHoistedExpressions(),
-                            null)
-                    .withLockKeys(planSubqueryLocks(filter, hoister));
+            Command.Write write = new Command.Write(
+                    createPlan(List.of(hoister.hoistShardKey(singleKey)), hoister.hoistAll(residual), hoister),
+                    null,
+                    hoister.getHoistedExpressions(),
+                    null);
+            return hasTableSubquery(hoister) ? addLockKeys(write, filter, Plans.SINGLE_ROW, singleKey) : write;
         }
         // A volatile conjunct must be evaluated only once per row, here by the shard.
         Plan keys = new Plan.Distinct(
@@ -124,13 +124,20 @@ final class ModificationBinder {
                 List.of(hoister.addParameter(Plans.getColumnReferences(keys).getFirst())),
                 hoister.hoistAll(residual),
                 hoister);
-        return createRepeatedWrite(plan, keys, hoister).withLockKeys(planSubqueryLocks(filter, hoister));
+        Command.Write write = createRepeatedWrite(plan, keys, hoister);
+        return hasTableSubquery(hoister)
+                ? addLockKeys(
+                        write, filter, keys, Plans.getColumnReferences(keys).getFirst())
+                : write;
     }
 
-    private static @Nullable Plan planSubqueryLocks(ShardKeyFilter filter, ParameterHoister hoister) {
-        return LockKeyPlanner.scansTables(new Plan.Project(Plans.SINGLE_ROW, hoister.getHoistedExpressions()))
-                ? LockKeyPlanner.planNamedKeys(filter)
-                : null;
+    private static boolean hasTableSubquery(ParameterHoister hoister) {
+        return LockKeyPlanner.countTableScans(new Plan.Project(Plans.SINGLE_ROW, hoister.getHoistedExpressions())) > 0;
+    }
+
+    private static Command.Write addLockKeys(Command.Write write, ShardKeyFilter filter, Plan rows, Expression key) {
+        Command.LockKeys named = LockKeyPlanner.planNamedKeys(filter);
+        return write.withLockKeys(named != null ? named : LockKeyPlanner.planKeySearch(write, rows, key));
     }
 
     private Command.Write planPerRow(ShardKeyFilter filter) {
@@ -145,23 +152,16 @@ final class ModificationBinder {
         WritePlan plan = createPlan(key, recheck.createConjuncts(), hoister);
         removeVolatile(Expressions.splitConjuncts(where)).forEach(this::rejectStaleRead);
         assignments.forEach(assignment -> rejectStaleRead(assignment.value()));
-        boolean searchesKeys = recheck.hasGuardedColumns() && filter.value() == null && filter.valueArray() == null;
         Plan matches = new Plan.Filter(input, where);
-        return createRepeatedWrite(
-                        plan,
-                        input instanceof Plan.TableScan
-                                ? matches
-                                : Plans.keepFirstRows(matches, table.primaryKey(), List.of()),
-                        hoister)
-                .withLockKeys(searchesKeys ? planMatchingKeys() : LockKeyPlanner.planNamedKeys(filter));
-    }
-
-    /** Returns a query for the shard key values of the matching rows, unless it would repeat a volatile call. */
-    private @Nullable Plan planMatchingKeys() {
-        Plan keys = new Plan.Distinct(new Plan.Project(
-                new Plan.Filter(input, where),
-                List.of(Plans.getColumnReferences(input).get(table.getShardKeyColumn()))));
-        return Expressions.callsVolatileFunction(keys) ? null : Optimizer.optimizeQuery(keys);
+        Command.Write write = createRepeatedWrite(
+                plan,
+                input instanceof Plan.TableScan ? matches : Plans.keepFirstRows(matches, table.primaryKey(), List.of()),
+                hoister);
+        // Otherwise the shard repeats all that the source has read, which is not worth a search for the values.
+        return recheck.hasGuardedColumns() || LockKeyPlanner.countTableScans(LockKeyPlanner.combineReads(write)) > 1
+                ? addLockKeys(
+                        write, filter, matches, Plans.getColumnReferences(input).get(table.getShardKeyColumn()))
+                : write.withLockKeys(LockKeyPlanner.planNamedKeys(filter));
     }
 
     /** A subquery may run before the row is locked, so it must not compute a column from its old value. */

@@ -35,14 +35,14 @@ public sealed interface Command
      * @param computedParameters what only the gateway can evaluate (sequences, session functions, subqueries, a random
      *     shard key), over the parameters before them. If there is a source, it evaluates the subqueries instead
      * @param keyChangeCheck finds the rows whose {@link ImmutableKey} the statement would change, if a query can
-     * @param lockKeys a query for the shard key values to lock before {@code source} and {@code computedParameters} run
+     * @param lockKeys the shard key values to lock before {@code source} and {@code computedParameters} run
      */
     record Write(
             WritePlan plan,
             @Nullable Plan source,
             List<Expression> computedParameters,
             @Nullable RowCheck keyChangeCheck,
-            @Nullable Plan lockKeys)
+            @Nullable LockKeys lockKeys)
             implements Command {
         public Write(
                 WritePlan plan,
@@ -52,10 +52,18 @@ public sealed interface Command
             this(plan, source, computedParameters, keyChangeCheck, null);
         }
 
-        public Write withLockKeys(@Nullable Plan keys) {
+        public Write withLockKeys(@Nullable LockKeys keys) {
             return new Write(plan, source, computedParameters, keyChangeCheck, keys);
         }
     }
+
+    /**
+     * How to find the shard key values of a write.
+     *
+     * @param query null if the write's reads have no side effects, so that running them without locks finds the values
+     * @param isNamed whether constants and parameters fix the values, so that they cannot change while the write waits
+     */
+    record LockKeys(@Nullable Plan query, boolean isNamed) {}
 
     /** COPY FROM STDIN. The fields of each row, of the types of {@code columns}, are the parameters of {@code insert}. */
     record CopyFrom(Write insert, List<ResultColumn> columns, CopyOptions options) implements Command {}

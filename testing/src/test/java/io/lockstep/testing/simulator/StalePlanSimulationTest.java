@@ -63,22 +63,31 @@ class StalePlanSimulationTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            INSERT INTO items SELECT k, 2, 30, 40 FROM spare | ALTER TABLE items ADD c int; ALTER TABLE items DROP a
+            INSERT INTO items SELECT k, 2, 30, 40 FROM spare WHERE random() < 2 | ALTER TABLE items ADD c int; ALTER TABLE items DROP a
             DELETE FROM items WHERE a = 10                   | ALTER TABLE items RENAME TO old; ALTER TABLE spare RENAME TO items
             UPDATE items SET id = 7 WHERE a = 10             | ALTER TABLE items RENAME a TO c; ALTER TABLE items RENAME b TO a
-            INSERT INTO items SELECT k, 2, a, b FROM items   | TRUNCATE items
+            INSERT INTO items SELECT k, 2, a, b FROM items WHERE random() < 2 | TRUNCATE items
             DELETE FROM items WHERE k = 1 RETURNING *        | ALTER TABLE items ADD c int; ALTER TABLE items DROP a
             """)
     void writeFailsIfItsRowsWouldChangeTheirMeaning(String write, String ddl) {
-        for (String table : List.of("items", "spare")) {
-            cluster.executeSql(
-                    1,
-                    "CREATE TABLE " + table
-                            + " (k int REFERENCES counters, id int, a int, b int, PRIMARY KEY (k, id))");
-            cluster.executeSql(1, "INSERT INTO " + table + " VALUES (1, 1, 10, 20)");
-        }
+        createItemTables();
 
         assertThat(executeAcrossDdl(ddl, write).sqlState()).isEqualTo("40001");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            spare | ALTER TABLE items ADD c int; ALTER TABLE items DROP a | 1
+            items | TRUNCATE items                                        | 0
+            """)
+    void writeThatSearchesItsKeyStartsOverUnderTheNewSchema(String source, String ddl, String rowCount) {
+        createItemTables();
+
+        assertThat(executeAcrossDdl(ddl, "INSERT INTO items SELECT k, 2, 30, 40 FROM " + source)
+                        .tags())
+                .containsExactly("INSERT 0 " + rowCount);
+        assertThat(cluster.executeSql(0, "SELECT count(*) FROM items WHERE b = 30"))
+                .containsExactly(rowCount);
     }
 
     @Test
@@ -125,6 +134,16 @@ class StalePlanSimulationTest {
                         .message())
                 .isNull();
         assertThat(cluster.executeSql(0, "SELECT n FROM counters WHERE k = 2")).containsExactly("5");
+    }
+
+    private void createItemTables() {
+        for (String table : List.of("items", "spare")) {
+            cluster.executeSql(
+                    1,
+                    "CREATE TABLE " + table
+                            + " (k int REFERENCES counters, id int, a int, b int, PRIMARY KEY (k, id))");
+            cluster.executeSql(1, "INSERT INTO " + table + " VALUES (1, 1, 10, 20)");
+        }
     }
 
     /** Commits {@code ddl} while {@code statements} wait for the lock on the shard key value 1. */

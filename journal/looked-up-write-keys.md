@@ -1,0 +1,28 @@
+# A write that looked up its shard key value read before its lock
+
+A known issue. `INSERT INTO orders SELECT k, max(i) + 1 FROM orders JOIN customers ... GROUP BY k` got `23505` beside another insert
+under the same value, and an `UPDATE` stored a total without that row.
+
+## Cause
+
+Only constants and parameters gave a value to lock first.
+
+## Fix
+
+The first attempt reads without locks. Before it sends a row, `LockingWrite` compares the rows' values with the locked ones, and
+otherwise locks them and starts over. If the reads have side effects, such as `nextval`, a query for the values alone replaces the
+first attempt. Always running that query was rejected: it reads a large source twice, and would lock a few large values for the whole
+of a bulk copy.
+
+Failing after too many attempts was rejected too. A `LIMIT` without `ORDER BY` can choose other rows each time, since a scan returns a
+transaction's own rows last. So the eighth attempt writes what it finds, as `READ COMMITTED` does in PostgreSQL, under the
+[recheck](correlated-subquery-recheck.md) of each row.
+
+## Cost
+
+Such a statement reads twice, and locks its source tables under its values. A restart can skip sequence values.
+
+## Test
+
+The two `...ReadsUnderTheLockOfAValueThatItLooksUp` tests and `writeFollowsAValueThatChangesDuringItsLockWait` in
+`WriteLocksSimulationTest`.
