@@ -1,5 +1,6 @@
 package io.lockstep.client;
 
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
@@ -7,14 +8,16 @@ import picocli.CommandLine.Option;
 public final class UrlOption {
     @Option(
             names = "--url",
-            required = true,
-            defaultValue = "${env:LOCKSTEP_URL}",
             showDefaultValue = Visibility.NEVER,
             paramLabel = "URL",
             description = "A libpq URL with one or several hosts. Default: LOCKSTEP_URL.")
-    String url;
+    @Nullable
+    String url = System.getenv("LOCKSTEP_URL");
 
     public DatabaseUrl parseUrl() {
+        if (url == null) {
+            throw new IllegalArgumentException("missing the option --url or the environment variable LOCKSTEP_URL");
+        }
         return DatabaseUrl.parse(url);
     }
 }

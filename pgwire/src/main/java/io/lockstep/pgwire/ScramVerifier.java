@@ -4,13 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
-import com.ongres.scram.common.StringPreparation;
 import io.lockstep.sql.SqlException;
+import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /** What a server stores instead of a password (RFC 5802), with the text format of PostgreSQL's {@code pg_authid}. */
@@ -22,6 +24,7 @@ public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, b
     static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
 
     private static final int ITERATION_COUNT = 4096;
+    private static final int KEY_BITS = 256;
     private static final int SALT_BYTES = 16;
     private static final String BASE64_SALT = "((?:[A-Za-z0-9+/]{4}){1,64}(?:[A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?)";
     private static final String BASE64_KEY = "([A-Za-z0-9+/]{43}=)";
@@ -39,10 +42,20 @@ public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, b
         }
         byte[] salt = new byte[SALT_BYTES];
         random.nextBytes(salt);
-        byte[] saltedPassword = ScramFunctions.saltedPassword(
-                MECHANISM, StringPreparation.POSTGRESQL_PREPARATION, password.toCharArray(), salt, ITERATION_COUNT);
+        byte[] saltedPassword = computeSaltedPassword(PasswordNormalizer.normalize(password), salt);
         byte[] storedKey = ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, saltedPassword));
         return new ScramVerifier(ITERATION_COUNT, salt, storedKey, ScramFunctions.serverKey(MECHANISM, saltedPassword));
+    }
+
+    /** The library would apply its own preparation first. */
+    private static byte[] computeSaltedPassword(String password, byte[] salt) {
+        try {
+            return SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+                    .generateSecret(new PBEKeySpec(password.toCharArray(), salt, ITERATION_COUNT, KEY_BITS))
+                    .getEncoded();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("the JDK cannot derive a key with PBKDF2", e);
+        }
     }
 
     /** Returns the verifier that {@link #encode} wrote, or null if {@code text} has another format. */
