@@ -8,6 +8,8 @@ const CUSTOMER_ID = 1;
 const INVALID_TOKEN = "22023";
 const pool = new pg.Pool({ connectionString: process.env.DATABASE_URL });
 pool.on("error", (error) => console.warn(`An idle connection failed: ${error.message}`));
+// The pool does not listen to a borrowed connection. Its query fails too, so the event needs no handling.
+pool.on("connect", (client) => client.on("error", () => {}));
 
 /**
  * Runs `work` in the visitor's session, which is restored from the cookie and saved to it again.
@@ -35,8 +37,11 @@ async function runAsVisitor(context, work) {
   }
 }
 
-/** @param {pg.PoolClient} client @param {string} productId */
-async function placeOrder(client, productId) {
+/**
+ * Orders the product, unless it was already ordered after `seenOrderId`, the newest order on the submitted page.
+ * @param {pg.PoolClient} client @param {string} productId @param {string} seenOrderId
+ */
+async function placeOrder(client, productId, seenOrderId) {
   const [product] = (await client.query("SELECT * FROM products WHERE product_id = $1", [productId])).rows;
   if (!product) return false;
   await client.query("BEGIN");
@@ -44,7 +49,15 @@ async function placeOrder(client, productId) {
     "UPDATE customers SET order_count = order_count + 1, spent_cents = spent_cents + $2 WHERE customer_id = $1",
     [CUSTOMER_ID, product.price_cents],
   );
-  // The update locked this customer, so no other checkout can take the same id.
+  // The update locked this customer, so no other checkout can add an order or take the same id.
+  const repeated = await client.query(
+    "SELECT 1 FROM orders WHERE customer_id = $1 AND order_id > $2 AND product_id = $3 LIMIT 1",
+    [CUSTOMER_ID, seenOrderId, productId],
+  );
+  if (repeated.rows.length > 0) {
+    await client.query("ROLLBACK");
+    return true;
+  }
   const newest = await client.query(
     "SELECT order_id + 1 AS next_id FROM orders WHERE customer_id = $1 ORDER BY order_id DESC LIMIT 1",
     [CUSTOMER_ID],
@@ -64,8 +77,9 @@ async function renderPage(client) {
     "SELECT * FROM order_history WHERE customer_id = $1 ORDER BY order_id DESC LIMIT 10",
     [CUSTOMER_ID],
   );
+  const seenOrderId = orders.rows[0]?.order_id ?? 0;
   const offers = products.rows.map(
-    (product) => html`<form method="post" action="/buy/${product.product_id}">
+    (product) => html`<form method="post" action="/buy/${product.product_id}/${seenOrderId}">
       <button>Buy</button> ${product.name}, ${(product.price_cents / 100).toFixed(2)}, ${product.units_sold} sold
     </form>`,
   );
@@ -79,8 +93,9 @@ async function renderPage(client) {
 
 const app = new Hono();
 app.get("/", async (context) => context.html(await runAsVisitor(context, renderPage)));
-app.post("/buy/:productId{[0-9]+}", async (context) => {
-  const isPlaced = await runAsVisitor(context, (client) => placeOrder(client, context.req.param("productId")));
+app.post("/buy/:productId{[0-9]+}/:seenOrderId{[0-9]+}", async (context) => {
+  const { productId, seenOrderId } = context.req.param();
+  const isPlaced = await runAsVisitor(context, (client) => placeOrder(client, productId, seenOrderId));
   return isPlaced ? context.redirect("/", 303) : context.notFound();
 });
 serve({ fetch: app.fetch, hostname: "127.0.0.1", port: Number(process.env.PORT ?? 3000) }, ({ port }) =>

@@ -107,7 +107,6 @@ class BrowserFaultIT extends BrowserTestBase {
             browser.executeScript(DEFINE_SUBMIT + "return submitForm().then(submitForm).then(() => null)");
             int addedCount = Integer.parseInt(session.query(countOrders)) - oldCount;
 
-            knownBug.expectFailure("but was: 2");
             assertThat(addedCount).isEqualTo(1);
         } finally {
             shop.destroy();
@@ -126,7 +125,6 @@ class BrowserFaultIT extends BrowserTestBase {
             cluster.startStoppedNodes();
             String exitOutput = shop.isAlive() ? null : shop.inputReader().readAllAsString();
 
-            knownBug.expectIntermittentFailure("Unhandled 'error' event");
             assertThat(exitOutput).isNull();
         } finally {
             shop.destroy();
