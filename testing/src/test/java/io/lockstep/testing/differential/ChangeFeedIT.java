@@ -145,6 +145,19 @@ class ChangeFeedIT {
         }
     }
 
+    /** The feed would otherwise confirm later cuts, after which another relation could be resumed under its name. */
+    @Test
+    void renameEndsTheFeed() throws SQLException {
+        execute("CREATE TABLE offers (id int PRIMARY KEY)");
+        try (var feed = new FeedReader(1, "offers")) {
+            assertThat(feed.readCut()).isEmpty();
+            execute("ALTER TABLE offers RENAME TO old_offers");
+            execute("INSERT INTO old_offers VALUES (1)");
+
+            assertThatThrownBy(feed::readNextChanges).hasMessageContaining("altered");
+        }
+    }
+
     private static void applyChanges(Map<String, Integer> changes, Multiset<String> rows) {
         changes.forEach((row, diff) -> rows.setCount(row, rows.count(row) + diff));
     }
