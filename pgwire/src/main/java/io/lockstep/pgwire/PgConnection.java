@@ -370,6 +370,9 @@ public final class PgConnection implements ConnectionHandler {
             close();
         } else if (copyHandler != null) {
             dispatchCopyMessage(type, refusal, copyHandler);
+        } else if (refusal != null && (type == 'd' || type == 'f')) {
+            // The rest of a COPY that has already reported its error.
+            return true;
         } else if (!isSkippingUntilSync || type == 'S') {
             isSkippingUntilSync = false;
             messageType = type;

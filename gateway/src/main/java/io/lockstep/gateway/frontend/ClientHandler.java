@@ -49,6 +49,7 @@ final class ClientHandler implements FrontendHandler {
     private final StatementExecutor executor;
     private final Runnable closeListener;
     private final Consumer<@Nullable Throwable> stepCallback = this::finishStep;
+    private final Runnable timerRestart = this::restartStatementTimer;
     private Cancellable statementTimer = Cancellable.NONE;
     private Cancellable idleTimer = Cancellable.NONE;
     private boolean isRunning;
@@ -95,7 +96,11 @@ final class ClientHandler implements FrontendHandler {
     public void onQuery(String sql) {
         cancelIdleTimer();
         registry.closeStatement("");
-        runStep(new SimpleQuery(session, registry, executor).execute(sql).thenCompose(_ -> finishRequest()));
+        SimpleQuery query = new SimpleQuery(session, registry, executor, timerRestart);
+        LoopFuture<Void> outcome = registry.mayHaveUnstartedPortals()
+                ? executor.startBoundPortals(null).thenCompose(_ -> query.execute(sql))
+                : query.execute(sql);
+        runStep(outcome.thenCompose(_ -> finishRequest()));
     }
 
     @Override
@@ -145,7 +150,11 @@ final class ClientHandler implements FrontendHandler {
     @Override
     public void onExecute(String portalName, int maxRowCount) {
         cancelIdleTimer();
-        runStep(executor.execute(registry.getPortal(portalName), maxRowCount));
+        Portal portal = registry.getPortal(portalName);
+        runStep(
+                registry.mayHaveUnstartedPortals()
+                        ? executor.startBoundPortals(portal).thenCompose(_ -> executor.execute(portal, maxRowCount))
+                        : executor.execute(portal, maxRowCount));
     }
 
     @Override
@@ -170,7 +179,10 @@ final class ClientHandler implements FrontendHandler {
     @Override
     public void onSync() {
         cancelIdleTimer();
-        runStep(finishRequest());
+        runStep(
+                registry.mayHaveUnstartedPortals() && session.coordinator().isInBlock()
+                        ? executor.startBoundPortals(null).thenCompose(_ -> finishRequest())
+                        : finishRequest());
     }
 
     @Override
@@ -248,13 +260,19 @@ final class ClientHandler implements FrontendHandler {
         }
         isRunning = true;
         connection.suspend();
+        restartStatementTimer();
+        Futures.addCallback(step, stepCallback);
+    }
+
+    /** A step that has not waited yet gets its timer when it does. */
+    private void restartStatementTimer() {
+        statementTimer.cancel();
         long timeoutNanos = session.settings().statementTimeoutNanos();
-        statementTimer = timeoutNanos == 0
+        statementTimer = timeoutNanos == 0 || !isRunning
                 ? Cancellable.NONE
                 : session.lane()
                         .loop()
                         .schedule(timeoutNanos, () -> session.cancellation().cancel(TIMED_OUT));
-        Futures.addCallback(step, stepCallback);
     }
 
     private void finishStep(@Nullable Throwable failure) {

@@ -26,8 +26,13 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the statements of a Query message. Statements that differ only in their literals share one plan. */
-record SimpleQuery(Session session, StatementRegistry registry, StatementExecutor executor) {
+/**
+ * Runs the statements of a Query message. Statements that differ only in their literals share one plan.
+ *
+ * @param statementListener runs before each of several statements
+ */
+record SimpleQuery(
+        Session session, StatementRegistry registry, StatementExecutor executor, Runnable statementListener) {
     private static final Object[] NO_PARAMETERS = {};
     private static final int UNITS_PER_STATEMENT = 4000;
     private static final int BYTES_PER_STATEMENT = 56;
@@ -75,6 +80,7 @@ record SimpleQuery(Session session, StatementRegistry registry, StatementExecuto
         LoopShare loopShare = new LoopShare(session);
         return Futures.repeatWhile(statements::hasNext, () -> {
             String sql = statements.next();
+            statementListener.run();
             session.transaction().setContinuedByQuery(statements.hasNext());
             // These waits fail on a cancellation, so none may follow the last statement, which may have committed.
             return session.drainOutputIfFull()

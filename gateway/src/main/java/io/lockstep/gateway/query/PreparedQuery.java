@@ -107,6 +107,10 @@ public final class PreparedQuery {
         return !storedScans.isEmpty();
     }
 
+    public boolean hasSideEffects() {
+        return hasSideEffects;
+    }
+
     /** Returns whether the leader of one shard answers the query. */
     public boolean isKeyedRead(Session session) {
         return keyedRead != null

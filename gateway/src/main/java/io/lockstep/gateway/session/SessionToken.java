@@ -7,6 +7,7 @@ import io.lockstep.gateway.lane.CutWaiters;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.token.Token;
+import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Cut;
@@ -19,12 +20,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A session's token, and the waits that keep its reads and writes from preceding what it has seen. */
 public final class SessionToken {
+    private static final String COMMIT_TOKEN_PARAMETER = "lockstep.commit_token";
+    private static final int MAX_UNCOMPACTED_COMMIT_COUNT = 4;
 
     private final Session session;
     private final Lane lane;
     private final ClusterView cluster;
     private final Token token = new Token();
     private final Token.Coverage coverage = this::findFirstCoveringCut;
+
+    /** Covers the connection's own commits, so that a driver can share them apart from a token that its application sets. */
+    private final Token commitToken = new Token();
+
+    private boolean hasUnreportedCommit;
+    private boolean hasMergedToken;
 
     /** The newest cut that the session has from another node. It may have a schema that this node lacks. */
     private long importedCut;
@@ -46,17 +55,21 @@ public final class SessionToken {
 
     public void addCut(long cutNumber) {
         token.addCut(cutNumber);
+        markUnreported();
     }
 
     public void addReadCut(long cutNumber) {
         lastReadCut = cutNumber;
-        token.addCut(cutNumber);
+        addCut(cutNumber);
     }
 
     /** Records the position that a shard reply wrote or observed. Errors reveal state too. */
     public void addResult(ShardResult result) {
         token.addPosition(result.shardId(), result.index());
+        markUnreported();
         if (result.committed()) {
+            commitToken.addPosition(result.shardId(), result.index());
+            hasUnreportedCommit = true;
             lastCommitShardId = result.shardId();
             lastCommitIndex = result.index();
         }
@@ -164,7 +177,22 @@ public final class SessionToken {
         return session.callShard(() -> lane.shards().readPosition(shardId)).thenAccept(_ -> {});
     }
 
+    /** Behind a pooler, the client that got the last report of an unchanged token may have been another one. */
+    private void markUnreported() {
+        token.markChanged();
+    }
+
     void reportChange(ByteWriter out) {
+        if (commitToken.positionCount() > MAX_UNCOMPACTED_COMMIT_COUNT) {
+            commitToken.compact(coverage);
+        }
+        if (hasUnreportedCommit && hasMergedToken) {
+            hasUnreportedCommit = false;
+            BackendMessages.writeParameterStatus(
+                    out,
+                    COMMIT_TOKEN_PARAMETER,
+                    commitToken.encode(cluster.metadata().clusterId()));
+        }
         if (token.pollChanged()) {
             lane.tokenReporter().writeStatus(out, token, cluster.metadata().clusterId());
         }
@@ -184,6 +212,7 @@ public final class SessionToken {
             lastCommitIndex = 0;
         }
         token.addAll(other);
+        hasMergedToken = true;
         importedCut = Math.max(importedCut, other.cut());
     }
 

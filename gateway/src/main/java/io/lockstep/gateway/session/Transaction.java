@@ -19,6 +19,7 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.plan.SessionCommand.TransactionModes;
 import io.lockstep.storage.ByteKey;
 import java.time.ZoneOffset;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ public final class Transaction implements TransactionContext {
     private final Session session;
     private final TransactionIsolation isolation;
     private final SavepointMemory savepointMemory;
-    private Runnable finishListener = () -> {};
+    private Consumer<Boolean> finishListener = _ -> {};
     private boolean isContinuedByQuery;
 
     Transaction(Session session) {
@@ -47,7 +48,8 @@ public final class Transaction implements TransactionContext {
         return isolation;
     }
 
-    public void setFinishListener(Runnable listener) {
+    /** {@code listener} learns whether the transaction has committed. */
+    public void setFinishListener(Consumer<Boolean> listener) {
         finishListener = listener;
     }
 
@@ -104,12 +106,13 @@ public final class Transaction implements TransactionContext {
         return session.coordinator().describeEarlyCommits(error);
     }
 
-    public void createSavepoint(String name) {
+    public void createSavepoint(String name, Runnable closeLaterPortals) {
         SessionParameters.State parameters = session.parameters().state();
         int schemaChangeCount = session.schema().countChanges();
         session.coordinator().createSavepoint(name, () -> {
             session.schema().rollBackTo(schemaChangeCount);
             session.parameters().update(parameters);
+            closeLaterPortals.run();
         });
     }
 
@@ -205,7 +208,7 @@ public final class Transaction implements TransactionContext {
 
     @Override
     public LoopFuture<Void> finishTransaction(boolean isCommitted) {
-        finishListener.run();
+        finishListener.accept(isCommitted);
         session.parameters().finishTransaction(isCommitted);
         isolation.reset();
         isContinuedByQuery = false;

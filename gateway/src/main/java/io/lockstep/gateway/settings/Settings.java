@@ -9,6 +9,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.type.Values;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -77,10 +78,10 @@ public final class Settings {
                     "cannot set \"" + name + "\": a session is limited to " + MAX_OVERRIDE_COUNT + " parameters of "
                             + MAX_VALUE_LENGTH + " characters");
         }
-        return new Settings(ImmutableMap.<String, String>builder()
-                .putAll(overrides)
-                .put(key, setting == null ? value : setting.normalize(value))
-                .buildKeepingLast());
+        // Unlike the builder, this map keeps the first instance of a name, which older assignments share.
+        Map<String, String> changed = new LinkedHashMap<>(overrides);
+        changed.put(key, setting == null ? value : setting.normalize(value));
+        return new Settings(ImmutableMap.copyOf(changed));
     }
 
     /** Returns the heap that this assignment needs in addition to {@code other}, with which it may share values. */
@@ -94,8 +95,9 @@ public final class Settings {
             if (entry.getValue() != other.overrides.get(entry.getKey())) {
                 byteCount += Values.estimateValueBytes(entry.getValue());
             }
-            // A repeated assignment may replace the name by a copy.
-            byteCount += (long) Character.BYTES * entry.getKey().length();
+            if (!other.overrides.containsKey(entry.getKey())) {
+                byteCount += (long) Character.BYTES * entry.getKey().length();
+            }
         }
         return byteCount;
     }

@@ -155,6 +155,14 @@ final class CompiledStatement {
         return findWrite(command()) != null || (query != null && query.readsStoredRows());
     }
 
+    /** Returns whether the statement is a query of stored rows that locks and changes nothing. */
+    boolean isPlainRead() {
+        return command() instanceof Command.Query select
+                && select.lock() == null
+                && getQuery().readsStoredRows()
+                && !getQuery().hasSideEffects();
+    }
+
     /** Returns whether {@code other} has the same definition of everything that the statement reads and writes. */
     boolean accessesSameRelationsIn(Catalog other) {
         return listAccessPlans(catalog).stream().allMatch(plan -> scansSameRelationsIn(other, plan));

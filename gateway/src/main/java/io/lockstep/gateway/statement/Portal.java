@@ -21,6 +21,9 @@ public final class Portal {
     private @Nullable PreparedStatement statement;
     private FormatCodes formats = FormatCodes.TEXT;
     private long parameterBytes;
+    /** Orders the named portals of a session by their creation. */
+    private long sequenceNumber;
+
     private boolean hasStarted;
     private boolean isHoldable;
     private boolean isUndescribed;
@@ -88,6 +91,14 @@ public final class Portal {
             parameters.clear();
             parameterBytes = 0;
         }
+    }
+
+    long getSequenceNumber() {
+        return sequenceNumber;
+    }
+
+    void setSequenceNumber(long number) {
+        sequenceNumber = number;
     }
 
     boolean hasStarted() {

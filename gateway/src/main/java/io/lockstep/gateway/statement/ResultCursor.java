@@ -16,6 +16,7 @@ import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.type.ValueCosts;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the rows of a source to the client in portions, no faster than the client reads them. */
 final class ResultCursor {
@@ -67,21 +68,31 @@ final class ResultCursor {
                                 && (rowIndex < page.rows().size() || !isLastPage),
                         () -> rowIndex < page.rows().size()
                                 ? sendPage(session, maxRowCount, encoder)
-                                : session.<RowPage>call(source::fetch)
-                                        .thenAccept(next ->
-                                                setPage(session.connection().memory(), next)))
-                .whenComplete((_, failure) -> {
-                    if (failure != null) {
-                        hasFailed = true;
-                        close();
-                    }
-                })
+                                : fetchPage(session))
+                .whenComplete((_, failure) -> closeOnFailure(failure))
                 .thenApply(_ -> sentRowCount);
+    }
+
+    /** Fixes the snapshot, which a read of one view chooses only with its first page. */
+    LoopFuture<Void> fetchFirstPage(Session session) {
+        return fetchPage(session).whenComplete((_, failure) -> closeOnFailure(failure));
     }
 
     void close() {
         releasePage();
         closeSource();
+    }
+
+    private LoopFuture<Void> fetchPage(Session session) {
+        return session.<RowPage>call(source::fetch)
+                .thenAccept(next -> setPage(session.connection().memory(), next));
+    }
+
+    private void closeOnFailure(@Nullable Throwable failure) {
+        if (failure != null) {
+            hasFailed = true;
+            close();
+        }
     }
 
     /** A portal outlives its result, and a closed source may still refer to rows that no pool counts. */

@@ -32,7 +32,7 @@ final class SessionCommands {
                 warnIfOutsideBlock(session);
                 return session.coordinator().rollBack();
             }
-            case SessionCommand.Savepoint(String name) -> transaction.createSavepoint(name);
+            case SessionCommand.Savepoint(String name) -> transaction.createSavepoint(name, registry.createSavepoint());
             case SessionCommand.ReleaseSavepoint(String name) ->
                 session.coordinator().releaseSavepoint(name);
             case SessionCommand.RollbackToSavepoint(String name) -> transaction.rollBackToSavepoint(name);

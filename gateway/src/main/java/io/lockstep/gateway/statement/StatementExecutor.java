@@ -1,5 +1,6 @@
 package io.lockstep.gateway.statement;
 
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.query.Explainer;
 import io.lockstep.gateway.query.StatementContext;
@@ -29,6 +30,7 @@ import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.ValueCosts;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,9 @@ public final class StatementExecutor {
 
     private static final SqlError OVERLOADED =
             new SqlError(SqlState.INSUFFICIENT_RESOURCES, "the node is overloaded: too many statements are queued");
+
+    /** The row limit that only starts a query. */
+    private static final long NO_ROWS = 0;
 
     private final Session session;
     private final Transaction transaction;
@@ -98,6 +103,24 @@ public final class StatementExecutor {
             portal.statement().describeResult(session.output(), portal.formats());
         }
         return execute(portal, 0);
+    }
+
+    /**
+     * Starts the queries of the named portals other than {@code nextPortal}, which runs next anyway. A portal has to return the
+     * rows as of its Bind.
+     */
+    public LoopFuture<Void> startBoundPortals(@Nullable Portal nextPortal) {
+        Iterator<Portal> portals = registry.takeUnstartedPortals().iterator();
+        return Futures.repeatWhile(
+                () -> portals.hasNext() && !session.coordinator().isFailed(), () -> {
+                    Portal portal = portals.next();
+                    if (portal.equals(nextPortal)) {
+                        return LoopFuture.DONE;
+                    }
+                    portal.markStarted();
+                    retries = null;
+                    return flushWrites().thenCompose(_ -> bindToCatalog(portal, NO_ROWS));
+                });
     }
 
     /** Runs the queued writes, without committing them, and writes their replies. */
@@ -218,6 +241,9 @@ public final class StatementExecutor {
             case Command.Query _ -> executeQuery(statement, portal, rowLimit);
             case Command.Write _ -> executeWrite(statement, portal, rowLimit);
             case SessionCommand.Commit _ -> commit();
+            case SessionCommand.Show show
+            when rowLimit > 1 && ShownToken.needsCommit(session, show.name()) ->
+                finishWrite(portal, tag, new ShownToken(session, show.name()), ResultCursor.ALL_ROWS);
             case SessionCommand.Show show ->
                 sendResult(portal, tag, rowLimit, SessionCommands.show(session, show.name(), previousCommand));
             case SessionCommand.Fetch fetch ->
@@ -322,8 +348,9 @@ public final class StatementExecutor {
 
     private LoopFuture<Void> sendResult(Portal portal, String tag, long rowLimit, LoopFuture<RowSource> result) {
         return result.thenCompose(rows -> {
-            portal.setCursor(new ResultCursor(rows, tag));
-            return sendRows(portal, rowLimit);
+            ResultCursor cursor = new ResultCursor(rows, tag);
+            portal.setCursor(cursor);
+            return rowLimit == NO_ROWS ? cursor.fetchFirstPage(session) : sendRows(portal, rowLimit);
         });
     }
 

@@ -23,6 +23,7 @@ import java.time.ZoneId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The prepared statements and portals of one session. The empty name denotes the unnamed ones. */
@@ -47,13 +48,16 @@ public final class StatementRegistry {
     private boolean isUnnamedStatementCounted;
     private boolean isUnnamedPortalCounted;
     private long textLength;
+    private long nextPortalNumber;
+    private long firstUncommittedPortalNumber;
+    private boolean mayHaveUnstartedPortals;
 
     public StatementRegistry(Session session, StatementCache cache) {
         this.session = session;
         this.cache = cache;
         this.memory = session.connection().memory();
         this.transaction = new LazyTransaction(session.transaction());
-        session.transaction().setFinishListener(() -> closePortals(false));
+        session.transaction().setFinishListener(this::finishTransaction);
     }
 
     LazyTransaction transaction() {
@@ -220,6 +224,8 @@ public final class StatementRegistry {
         } else {
             retainStatement(name, portal.statement(), name.length() + portal.parameterBytes());
             portals.put(name, portal);
+            portal.setSequenceNumber(nextPortalNumber++);
+            mayHaveUnstartedPortals |= !portal.hasStarted();
         }
     }
 
@@ -251,10 +257,39 @@ public final class StatementRegistry {
     public void closePortals(boolean includesHoldable) {
         closePortal("");
         if (!portals.isEmpty()) {
-            List.copyOf(Maps.filterValues(portals, portal -> includesHoldable || !portal.isHoldable())
-                            .keySet())
-                    .forEach(this::closePortal);
+            closeNamedPortals(portal -> includesHoldable || !portal.isHoldable());
         }
+    }
+
+    /** Returns the action of a rollback to this point, which closes the portals that may hold rows written since. */
+    Runnable createSavepoint() {
+        long firstNumber = nextPortalNumber;
+        return () -> closeNamedPortals(portal -> portal.getSequenceNumber() >= firstNumber);
+    }
+
+    public boolean mayHaveUnstartedPortals() {
+        return mayHaveUnstartedPortals;
+    }
+
+    /** Returns the named portals of plain reads that are bound and have not started. The caller starts them. */
+    List<Portal> takeUnstartedPortals() {
+        mayHaveUnstartedPortals = false;
+        return portals.values().stream()
+                .filter(portal ->
+                        !portal.hasStarted() && portal.statement().compiled().isPlainRead())
+                .toList();
+    }
+
+    private void finishTransaction(boolean isCommitted) {
+        closePortals(false);
+        if (!isCommitted) {
+            closeNamedPortals(portal -> portal.getSequenceNumber() >= firstUncommittedPortalNumber);
+        }
+        firstUncommittedPortalNumber = nextPortalNumber;
+    }
+
+    private void closeNamedPortals(Predicate<Portal> filter) {
+        List.copyOf(Maps.filterValues(portals, filter::test).keySet()).forEach(this::closePortal);
     }
 
     /** Call it between requests: a statement that closes its own portal, as COMMIT does, still uses it. */

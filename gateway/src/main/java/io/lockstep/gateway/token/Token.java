@@ -107,6 +107,11 @@ public final class Token {
         isChanged = true;
     }
 
+    /** Makes the next {@link #pollChanged} return true. */
+    public void markChanged() {
+        isChanged = true;
+    }
+
     /** Returns whether the token has changed since the last call. */
     public boolean pollChanged() {
         boolean wasChanged = isChanged;

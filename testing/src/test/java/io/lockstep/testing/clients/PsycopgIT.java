@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.zaxxer.hikari.HikariDataSource;
-import io.lockstep.testing.KnownBug;
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.PortRange;
 import io.lockstep.testing.session.SqlSession;
@@ -13,14 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** psycopg 3, directly and through PgBouncer. Most assertions are in the Python scripts. */
 final class PsycopgIT extends ClientTestBase {
-    @RegisterExtension
-    final KnownBug knownBug = new KnownBug();
-
     @Test
     void runsDriverFeatures() {
         runPython("psycopg_features.py", cluster.getUrl(0));
@@ -68,7 +63,6 @@ final class PsycopgIT extends ClientTestBase {
                     staleTokenCount += retry.getToken().equals(tokenBeforeWrite) ? 1 : 0;
                 }
 
-                knownBug.expectIntermittentFailure("stale tokens");
                 assertThat(staleTokenCount).as("stale tokens").isZero();
             } finally {
                 bouncer.destroyForcibly().waitFor();

@@ -8,6 +8,7 @@ import io.lockstep.testing.KnownBug;
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.TestCluster;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Logins, queries and refusals that the simulator cannot show, on three nodes of 1g. */
 class SessionEdgeCaseIT {
@@ -37,18 +40,34 @@ class SessionEdgeCaseIT {
         Commands.run("psql", "-Xw", url, "-c", "SELECT 1").requireSuccess();
         Commands.Result result = Commands.runLockstep("verify", "--url", url);
 
-        knownBug.expectFailure("password authentication failed");
+        assertThat(result.exitCode()).as("%s", result.output()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"a\u200Bb", "a\u0340", "a\u1D43", "\u32FF", "\u00AD", "a\u0308", "a\u00A0b", "\u05D0\uFF11"})
+    void unicodePasswordLogsInThroughLibpq(String password) throws SQLException {
+        cluster.execute("DROP USER IF EXISTS spaced", "CREATE USER spaced PASSWORD '" + password + "'");
+        String url = "postgresql://spaced:%s@127.0.0.1:%d/lockstep"
+                .formatted(URLEncoder.encode(password, UTF_8), cluster.getSqlPort(0));
+        Commands.Result result = Commands.run("psql", "-Xw", url, "-c", "SELECT 1");
+
         assertThat(result.exitCode()).as("%s", result.output()).isZero();
     }
 
     @Test
-    void passwordWithAZeroWidthSpaceLogsInThroughLibpq() throws SQLException {
-        cluster.execute("CREATE USER spaced PASSWORD 'a" + Character.toString(0x200B) + "b'");
-        String url = "postgresql://spaced:a%E2%80%8Bb@127.0.0.1:" + cluster.getSqlPort(0) + "/lockstep";
-        Commands.Result result = Commands.run("psql", "-Xw", url, "-c", "SELECT 1");
+    void savepointsShareTheNamesOfSettings() throws SQLException {
+        try (SqlSession session = new SqlSession(cluster.connect(2))) {
+            for (int i = 0; i < 100; i++) {
+                session.execute("SET application.setting_with_a_name_of_an_ordinary_length_" + i + " = 1");
+            }
+            session.execute("BEGIN");
+            for (int i = 0; i < 7000; i++) {
+                session.execute("SAVEPOINT s; SET LOCAL application.step = " + i);
+            }
 
-        knownBug.expectFailure("password authentication failed");
-        assertThat(result.exitCode()).as("%s", result.output()).isZero();
+            assertThat(session.query("SHOW application.step")).isEqualTo("6999");
+        }
     }
 
     @Test
@@ -70,7 +89,6 @@ class SessionEdgeCaseIT {
             assertThat(client.readUntilReady()).containsAnyOf("Error 53200", "COPY 16000");
             Throwable failure = catchThrowable(() -> client.query("SELECT 1"));
 
-            knownBug.expectIntermittentFailure("SocketTimeoutException");
             assertThat(failure).isNull();
         }
     }

@@ -23,8 +23,7 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
         String shownToken = session.execute("DELETE FROM orders WHERE id = 1; SHOW lockstep.token");
         assertThat(session.getReportedToken()).isNotEqualTo(tokenBeforeWrite);
 
-        knownBug.expectFailure("not to be equal to");
-        assertThat(shownToken).isNotEqualTo(tokenBeforeWrite);
+        assertThat(shownToken).isEqualTo(session.getReportedToken());
     }
 
     @Test
@@ -43,7 +42,6 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
         session.execute("SET statement_timeout = '1s'");
         String result = session.query("SELECT pg_sleep(0.6); SELECT pg_sleep(0.6); SELECT 1");
 
-        knownBug.expectFailure("ERROR 57014");
         assertThat(result).isEqualTo("1");
     }
 
@@ -52,7 +50,6 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
         String result =
                 session.query("SELECT pg_sleep(0.01); SET statement_timeout = '200ms'; SELECT pg_sleep(2); SELECT 1");
 
-        knownBug.expectFailure("but was: \"1\"");
         assertThat(result).isEqualTo("ERROR 57014");
     }
 }

@@ -27,23 +27,40 @@ class SnapshotLifetimeSimulationTest extends ScriptedSimulationBase {
                 begin, "INSERT INTO orders VALUES (1)", "DECLARE c CURSOR " + holdClause + " FOR " + QUERY, rollback);
         String result = session.query("FETCH ALL c");
 
-        knownBug.expectFailure("but was: \"1\"");
         assertThat(result).isEqualTo("ERROR 34000");
     }
 
     @Test
-    void portalTakesItsSnapshotAtBind() {
-        session.execute("INSERT INTO orders VALUES (1)", "BEGIN");
+    void rollbackKeepsOlderCursors() {
+        session.execute(
+                "INSERT INTO orders VALUES (1)",
+                "DECLARE held CURSOR WITH HOLD FOR " + QUERY,
+                "BEGIN; DECLARE c CURSOR FOR " + QUERY,
+                "SAVEPOINT s; ROLLBACK TO s");
+        assertThat(session.query("FETCH ALL c")).isEqualTo("1");
+        session.execute("ROLLBACK");
+
+        assertThat(session.query("FETCH ALL held")).isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {QUERY, "SELECT id FROM orders", "SELECT id FROM order_list"})
+    void portalTakesItsSnapshotAtBind(String sql) {
+        session.execute(
+                "INSERT INTO orders VALUES (1)",
+                "CREATE MATERIALIZED VIEW order_list AS SELECT id FROM orders",
+                "BEGIN");
         session.sendMessages(new FrontendMessages()
-                .addParse("query", QUERY)
+                .addParse("query", sql)
                 .addBind("portal", "query")
                 .addSync());
         assertThat(session.awaitResult()).isEmpty();
+        openSession(1).execute("INSERT INTO orders VALUES (2)");
+        runForSeconds(1);
         session.execute("DELETE FROM orders WHERE id = 1");
         session.sendMessages(new FrontendMessages().addExecute("portal", 100).addSync());
         String result = session.awaitResult();
 
-        knownBug.expectFailure("but was: \"\"");
         assertThat(result).isEqualTo("1");
     }
 

@@ -1,0 +1,22 @@
+# A portal took its snapshot at Execute
+
+## How it showed
+
+An independent model tester of the clients found that an asyncpg cursor that was opened before a `DELETE` returned 0 of 3,001 rows.
+
+## Cause
+
+A portal started with its first Execute. PostgreSQL takes the snapshot at Bind.
+
+## Fix
+
+A named portal of a plain read starts, and fetches its first page, before any other statement runs and before the end of its request. A Bind
+that its Execute follows directly runs as before. Queries that lock or have side effects still start at Execute.
+
+## Cost
+
+A bound portal holds one page in memory, and an error in that page comes at the Sync.
+
+## Test
+
+`SnapshotLifetimeSimulationTest.portalTakesItsSnapshotAtBind`.
