@@ -28,6 +28,11 @@ record Invocation(Method method, Object[] arguments) {
         return method.getName();
     }
 
+    /** Returns whether this is a call of {@code unwrap} for an interface that {@code wrapper} implements itself. */
+    boolean isUnwrappingTo(Object wrapper) {
+        return getName().equals("unwrap") && arguments[0] instanceof Class<?> type && type.isInstance(wrapper);
+    }
+
     /** Copies the arguments that an application may change or free after the call, as far as their types allow. */
     @SuppressWarnings("JavaUtilDate") // JDBC's Timestamp, Date and Time extend it.
     Invocation copyArguments() throws SQLException {

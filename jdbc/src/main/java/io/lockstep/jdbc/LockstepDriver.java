@@ -45,8 +45,26 @@ public final class LockstepDriver implements Driver {
             throw new SQLException(
                     "malformed URL: expected " + URL_PREFIX + "//host:port[,host:port]/database", "08001");
         }
-        SharedState shared = SHARED_STATES.computeIfAbsent(
-                listSeeds(properties), seeds -> new SharedState(new Topology(seeds), new SharedToken()));
+        SharedState shared = getSharedState(properties);
+        try {
+            return openConnection(shared, properties);
+        } catch (SQLException failure) {
+            if (!shared.topology().isReplaced()) {
+                throw failure;
+            }
+            return openConnection(getSharedState(properties), properties);
+        }
+    }
+
+    private static SharedState getSharedState(Properties properties) {
+        return SHARED_STATES.compute(
+                listSeeds(properties),
+                (seeds, state) -> state == null || state.topology().isReplaced()
+                        ? new SharedState(new Topology(seeds), new SharedToken())
+                        : state);
+    }
+
+    private static Connection openConnection(SharedState shared, Properties properties) throws SQLException {
         SharedToken token = sharesToken(properties) ? shared.token() : new SharedToken();
         return RoutingConnection.open(new NodeConnections(shared.topology(), properties, token), shared.topology());
     }

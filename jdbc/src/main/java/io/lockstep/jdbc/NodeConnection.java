@@ -1,13 +1,11 @@
 package io.lockstep.jdbc;
 
-import com.google.common.base.Splitter;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
@@ -17,6 +15,11 @@ import org.postgresql.jdbc.PgConnection;
 /** A pgjdbc connection to one node, and what its server session has seen of the driver's token. Any thread may collect the token. */
 final class NodeConnection {
     static final String TOKEN_PARAMETER = "lockstep.token";
+
+    /** Covers the session's commits, and nothing that was set. The server reports it once a token has been set. */
+    private static final String COMMIT_TOKEN_PARAMETER = "lockstep.commit_token";
+
+    private static final long MAX_UNVALIDATED_IDLE_NANOS = MILLISECONDS.toNanos(500);
 
     final HostAndPort address;
     final BaseConnection connection;
@@ -28,6 +31,7 @@ final class NodeConnection {
     private @Nullable SessionToken applicationToken = SessionToken.EMPTY;
 
     private boolean isRunningStatement;
+    private long lastUseNanos = System.nanoTime();
 
     /** False in a transaction that pgjdbc has started by itself, for a savepoint or a metadata query. */
     private boolean hasTransactionToken;
@@ -45,6 +49,15 @@ final class NodeConnection {
     /** With {@code prepareThreshold=-1}, pgjdbc describes SQL before it runs, and confuses the results of two statements. */
     boolean acceptsTokenPrefix() throws SQLException {
         return !connection.unwrap(PgConnection.class).getForceBinary();
+    }
+
+    /** Tests a socket that was idle, and closes it if it is broken. A write on it would have an unknown outcome. */
+    boolean validateIfIdle() throws SQLException {
+        if (System.nanoTime() - lastUseNanos < MAX_UNVALIDATED_IDLE_NANOS || connection.isValid(/* timeout= */ 0)) {
+            return true;
+        }
+        connection.close();
+        return false;
     }
 
     String getReportedToken() {
@@ -72,6 +85,7 @@ final class NodeConnection {
     synchronized void finishStatement() throws SQLException {
         isRunningStatement = false;
         hasTransactionToken = true;
+        lastUseNanos = System.nanoTime();
         collectToken();
     }
 
@@ -112,22 +126,6 @@ final class NodeConnection {
         applicationToken = null;
     }
 
-    /** Shares the last commit, which the reported token does not tell apart from a token that the same SQL has set. */
-    void shareLastCommit() throws SQLException {
-        try (Statement statement = connection.createStatement();
-                ResultSet rows = statement.executeQuery("SHOW lockstep.commit_position")) {
-            List<String> position = Splitter.on(':').splitToList(rows.next() ? rows.getString(1) : "");
-            if (position.size() == 2) {
-                long clusterId = SessionToken.decode(getReportedToken()).clusterId();
-                Map<Long, Long> positions = Map.of(Long.valueOf(position.get(0)), Long.valueOf(position.get(1)));
-                driverToken.mergeReported(new SessionToken(clusterId, 0, positions), SessionToken.EMPTY);
-            }
-        } catch (SQLException failure) {
-            // The application's SQL has succeeded, and the whole token covers its commit too.
-            driverToken.mergeReported(SessionToken.decode(getReportedToken()), SessionToken.EMPTY);
-        }
-    }
-
     synchronized void markSent(SessionToken token) {
         seenToken = seenToken.merge(token);
     }
@@ -144,6 +142,11 @@ final class NodeConnection {
             return;
         }
         hasTransactionToken &= isInTransaction();
+        String commitText = connection.getParameterStatus(COMMIT_TOKEN_PARAMETER);
+        if (applicationToken == null && commitText != null) {
+            // The reported token does not tell a commit from a token that the same SQL has set.
+            driverToken.mergeReported(SessionToken.decode(commitText), SessionToken.EMPTY);
+        }
         String text = getReportedToken();
         if (applicationToken == null || !Objects.equals(text, reportedText)) {
             SessionToken reported = SessionToken.decode(text);

@@ -111,6 +111,14 @@ final class NodeConnections {
         }
     }
 
+    /** Closes the JDBC connection between two transactions if its URL now leads to another cluster. */
+    void checkCluster() throws SQLException {
+        if (topology.isReplaced() && !primary.isInTransaction()) {
+            closeAll();
+            throw new SQLException("the hosts of the URL now belong to another cluster; reconnect", "08003");
+        }
+    }
+
     /** Drops a broken connection. Returns whether the JDBC connection continues without it. */
     boolean recoverFrom(NodeConnection broken) throws SQLException {
         if (isClosed) {
@@ -180,9 +188,10 @@ final class NodeConnections {
             try {
                 return connect(address);
             } catch (SQLException failure) {
-                if (!UNAVAILABLE_STATES
-                        .matcher(Strings.nullToEmpty(failure.getSQLState()))
-                        .matches()) {
+                if (topology.isReplaced()
+                        || !UNAVAILABLE_STATES
+                                .matcher(Strings.nullToEmpty(failure.getSQLState()))
+                                .matches()) {
                     throw failure;
                 }
                 topology.markFailed(address);
@@ -205,6 +214,10 @@ final class NodeConnections {
                 setter.applyTo(connection);
             }
             var opened = new NodeConnection(address, connection, token);
+            if (!topology.confirmCluster(
+                    address, SessionToken.decode(opened.getReportedToken()).clusterId())) {
+                throw new SQLException("the node at " + address + " belongs to another cluster", "08001");
+            }
             opened.collectToken();
             connections.put(address, opened);
             return opened;

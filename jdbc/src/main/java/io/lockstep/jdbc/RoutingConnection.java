@@ -36,15 +36,19 @@ final class RoutingConnection extends AbstractInvocationHandler {
             case "close", "abort" -> connections.closeAll(call);
             case "setAutoCommit" -> connections.setAutoCommit(Boolean.TRUE.equals(arguments[0]));
             case "unwrap" -> {
+                if (call.isUnwrappingTo(proxy)) {
+                    return proxy;
+                }
                 connections.changePinCount(1);
                 connections.getPrimary().markExposed();
                 return ((Class<?>) requireNonNull(arguments[0])).isAssignableFrom(BaseConnection.class)
-                        ? Reflection.newProxy(BaseConnection.class, new UnwrappedConnection(connections))
+                        ? Reflection.newProxy(
+                                BaseConnection.class, new UnwrappedConnection((Connection) proxy, connections))
                         : callPrimary(call);
             }
             default -> {
                 if (!call.getName().startsWith("set") || method.getReturnType() != void.class) {
-                    return callPrimary(call);
+                    return OwnedResult.wrap(callPrimary(call), (Connection) proxy, null);
                 }
                 connections.applySetting(call);
             }

@@ -5,9 +5,11 @@ import io.lockstep.jdbc.balancing.NodeLatency;
 import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +33,6 @@ final class RoutingStatement extends AbstractInvocationHandler {
     /** A false positive only disables routing for the statement. */
     private static final Pattern CONTROLS_TRANSACTION =
             Pattern.compile(STATEMENT_START + "(begin|start|commit|end|rollback|abort)\\b", Pattern.CASE_INSENSITIVE);
-
-    private static final Pattern MAY_COMMIT =
-            Pattern.compile("\\b(insert|update|delete|commit)\\b", Pattern.CASE_INSENSITIVE);
 
     private static final Set<String> RESULT_METHODS = Set.of(
             "getResultSet",
@@ -59,6 +58,13 @@ final class RoutingStatement extends AbstractInvocationHandler {
 
     private boolean pinsPrimary;
 
+    // About the SQL of a plain statement's batch.
+    private boolean batchSetsToken;
+    private boolean batchNeedsAutoCommit;
+
+    /** The newest result set of pgjdbc, with its wrapper. */
+    private Map.@Nullable Entry<ResultSet, Object> lastResult;
+
     /** The token that the server session had when the current attempt was sent, or null until then. */
     private @Nullable String tokenBeforeAttempt;
 
@@ -81,6 +87,22 @@ final class RoutingStatement extends AbstractInvocationHandler {
     protected @Nullable Object handleInvocation(Object proxy, Method method, @Nullable Object[] arguments)
             throws SQLException {
         var call = new Invocation(method, arguments);
+        if (call.isUnwrappingTo(proxy)) {
+            return proxy;
+        }
+        Object result = handleCall(call);
+        return result instanceof ResultSet rows ? wrapResultSet(rows, (Statement) proxy) : result;
+    }
+
+    /** Repeated calls return the same object, as pgjdbc's do. */
+    private Object wrapResultSet(ResultSet rows, Statement proxy) {
+        if (lastResult == null || !lastResult.getKey().equals(rows)) {
+            lastResult = Map.entry(rows, OwnedResult.wrap(rows, owner, proxy));
+        }
+        return lastResult.getValue();
+    }
+
+    private Object handleCall(Invocation call) throws SQLException {
         String name = call.getName();
         if (RESULT_METHODS.contains(name)) {
             return call.applyTo(current);
@@ -97,8 +119,11 @@ final class RoutingStatement extends AbstractInvocationHandler {
         if (name.startsWith("execute")) {
             return name.endsWith("Batch") ? executeBatch(call) : execute(call);
         }
-        if (name.equals("addBatch") && arguments.length > 0) {
-            detectSessionState(String.valueOf(arguments[0]));
+        if (name.equals("addBatch") && call.arguments().length > 0) {
+            String sql = String.valueOf(call.arguments()[0]);
+            detectSessionState(sql);
+            batchSetsToken |= SETS_TOKEN.matcher(sql).find();
+            batchNeedsAutoCommit |= needsAutoCommit(sql);
         }
         if (name.equals("unwrap")) {
             baseNode.markExposed();
@@ -110,6 +135,8 @@ final class RoutingStatement extends AbstractInvocationHandler {
 
     private void recordCall(Invocation call) throws SQLException {
         recording.record(call);
+        batchSetsToken &= recording.getBatchSize() > 0;
+        batchNeedsAutoCommit &= recording.getBatchSize() > 0;
         setPinned(!recording.isRepeatable() || recording.isUpdatable());
     }
 
@@ -124,6 +151,9 @@ final class RoutingStatement extends AbstractInvocationHandler {
             Statement previous = base;
             base = recording.createOn(connections.getPrimary().connection);
             baseNode = connections.getPrimary();
+            if (recording.isUpdatable()) {
+                baseNode.markExposed();
+            }
             // The last execution's results stay readable until the next one.
             if (!previous.equals(current)) {
                 previous.close();
@@ -140,6 +170,21 @@ final class RoutingStatement extends AbstractInvocationHandler {
         }
     }
 
+    /** Other statements, such as DDL, may end a transaction or refuse to run in a block. */
+    private static boolean needsAutoCommit(String sql) {
+        return !StatementRecording.accessesRows(sql)
+                || CONTROLS_TRANSACTION.matcher(sql).find();
+    }
+
+    private boolean needsAtomicBatch(NodeConnection node, Invocation call) throws SQLException {
+        return call.getName().endsWith("Batch")
+                && recording.getBatchSize() > 1
+                && node.connection.getAutoCommit()
+                && !node.isInTransaction()
+                && !batchNeedsAutoCommit
+                && (recording.getSql().isEmpty() || !needsAutoCommit(recording.getSql()));
+    }
+
     private Object execute(Invocation call) throws SQLException {
         String sql = call.arguments().length > 0 ? (String) call.arguments()[0] : recording.getSql();
         boolean isStateless = connections.canRoute();
@@ -147,11 +192,12 @@ final class RoutingStatement extends AbstractInvocationHandler {
                 isStateless && call.arguments().length == 0 && recording.isRepeatable() && !recording.isUpdatable();
         Route route = isRoutable ? topology.findRoute(sql).orElse(null) : null;
         for (int attempt = 1; ; attempt++) {
-            NodeConnection node = isStateless ? selectNode(route) : baseNode;
+            NodeConnection node = isStateless ? selectValidNode(route) : baseNode;
+            connections.checkCluster();
             tokenBeforeAttempt = null;
             Object result;
             try {
-                if (route != null && !connections.isAutoCommit()) {
+                if (isStateless && !connections.isAutoCommit()) {
                     topology.refreshAddresses(node.connection);
                 }
                 result = route != null && route.readsView()
@@ -181,21 +227,9 @@ final class RoutingStatement extends AbstractInvocationHandler {
                 }
                 continue;
             }
-            if (route == null
-                    && connections.isAutoCommit()
-                    && SETS_TOKEN.matcher(sql).find()
-                    && MAY_COMMIT.matcher(sql).find()) {
-                node.shareLastCommit();
-                if (node.connection.isClosed() && !connections.hasSessionState() && !node.isInTransaction()) {
-                    connections.recoverFrom(node);
-                    return result;
-                }
-            }
-            if (isRoutable
-                    && route == null
-                    && !connections.hasSessionState()
-                    && !CONTROLS_TRANSACTION.matcher(sql).find()) {
-                refreshRoute(sql, node);
+            if (isStateless && route == null && !connections.hasSessionState()) {
+                refreshTopology(
+                        node, isRoutable && !CONTROLS_TRANSACTION.matcher(sql).find() ? sql : null);
             }
             return result;
         }
@@ -211,6 +245,19 @@ final class RoutingStatement extends AbstractInvocationHandler {
     /** A node that shuts down closes a session only between two requests, outside of a transaction. */
     private static boolean isShutdown(SQLException failure) {
         return "57P01".equals(failure.getSQLState());
+    }
+
+    /** Each further round has dropped a broken socket, and a new one needs no validation. */
+    private NodeConnection selectValidNode(@Nullable Route route) throws SQLException {
+        NodeConnection node = selectNode(route);
+        while (recording.isRepeatable() && !node.validateIfIdle()) {
+            if (!connections.recoverFrom(node)) {
+                throw new SQLException(
+                        "lost the connection to " + node.address + ", and no other node accepts one", "08006");
+            }
+            node = selectNode(route);
+        }
+        return node;
     }
 
     /** A transaction runs at the leader of the shard that its first statement names, and otherwise at the default node. */
@@ -252,11 +299,17 @@ final class RoutingStatement extends AbstractInvocationHandler {
             }
             switchTo(node.equals(baseNode) ? base : recording.createOn(node.connection));
             tokenBeforeAttempt = node.getReportedToken();
-            return call.applyTo(current);
+            return needsAtomicBatch(node, call)
+                    ? AtomicBatch.execute(node.connection, current, call)
+                    : call.applyTo(current);
         } finally {
             // Only SQL that has passed this test gets a route.
             if (!hasRoute) {
                 detectSessionState(sql);
+            }
+            if (batchSetsToken && call.getName().endsWith("Batch")) {
+                node.forgetSentTokens();
+                node.markTokenSetByApplication();
             }
             node.finishStatement();
             connections.sequences.collectValues(node);
@@ -287,10 +340,12 @@ final class RoutingStatement extends AbstractInvocationHandler {
     }
 
     /** The application's statement has completed, so a failure here matters only if it ends a transaction. */
-    private void refreshRoute(String sql, NodeConnection node) throws SQLException {
+    private void refreshTopology(NodeConnection node, @Nullable String routableSql) throws SQLException {
         boolean isInTransaction = node.isInTransaction();
         try {
-            topology.refreshRoute(sql, node.connection);
+            if (routableSql != null) {
+                topology.refreshRoute(routableSql, node.connection);
+            }
             if (!isInTransaction) {
                 topology.refreshAddresses(node.connection);
             }

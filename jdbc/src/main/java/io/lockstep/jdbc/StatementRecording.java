@@ -31,6 +31,7 @@ final class StatementRecording {
     /** The parameters whose recorded value may differ from the one that was set, such as a stream. */
     private final BitSet unstableParameters = new BitSet();
 
+    private int batchSize;
     private boolean hasUnrecordedBatch;
     private boolean closesOnCompletion;
     /** Calls on pgjdbc's own statement are not recorded. */
@@ -57,6 +58,7 @@ final class StatementRecording {
             recordBatchRow(call);
         } else if (call.getName().endsWith("Batch")) {
             batchRows.clear();
+            batchSize = 0;
             hasUnrecordedBatch = false;
         } else if (call.getName().startsWith("set") && call.method().getDeclaringClass() == PreparedStatement.class) {
             parameters.put((Integer) call.arguments()[0], call.copyArguments());
@@ -91,9 +93,15 @@ final class StatementRecording {
 
     /** Returns false if generated keys or result set options were requested, which apply to every part of the SQL. */
     boolean acceptsTokenPrefix() {
-        return creation.arguments().length == 1
-                && isRepeatable()
-                && ACCESSES_ROWS.matcher(getSql()).lookingAt();
+        return creation.arguments().length == 1 && isRepeatable() && accessesRows(getSql());
+    }
+
+    static boolean accessesRows(String sql) {
+        return ACCESSES_ROWS.matcher(sql).lookingAt();
+    }
+
+    int getBatchSize() {
+        return batchSize;
     }
 
     Statement createOn(Connection connection) throws SQLException {
@@ -120,6 +128,7 @@ final class StatementRecording {
     }
 
     private void recordBatchRow(Invocation call) {
+        batchSize++;
         hasUnrecordedBatch |=
                 call.arguments().length > 0 || batchRows.size() == MAX_BATCH_ROWS || !unstableParameters.isEmpty();
         if (!hasUnrecordedBatch) {

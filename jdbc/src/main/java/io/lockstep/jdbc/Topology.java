@@ -20,9 +20,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The node addresses, node health and statement routes of one cluster, as learned through SQL. Thread-safe. */
 final class Topology {
@@ -40,8 +42,25 @@ final class Topology {
     private volatile Map<Integer, HostAndPort> addressesByNodeId = Map.of();
     private volatile long nodesFetchedNanos = System.nanoTime() - MAX_AGE.toNanos();
 
+    private @Nullable Long clusterId;
+    private volatile boolean isReplaced;
+
     Topology(List<HostAndPort> seeds) {
         this.seeds = seeds;
+    }
+
+    /** Returns whether the node at {@code address}, which reports {@code reportedId}, belongs to this cluster. */
+    synchronized boolean confirmCluster(HostAndPort address, long reportedId) {
+        clusterId = Objects.requireNonNullElse(clusterId, reportedId);
+        if (clusterId != reportedId && seeds.contains(address)) {
+            isReplaced = true;
+        }
+        return clusterId == reportedId;
+    }
+
+    /** Returns whether a seed has led to another cluster, as after a restore, so that this one must get no more statements. */
+    boolean isReplaced() {
+        return isReplaced;
     }
 
     /** Returns all known addresses in random order, with those that have failed recently at the end. */

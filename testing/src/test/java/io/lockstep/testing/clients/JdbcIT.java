@@ -81,7 +81,7 @@ final class JdbcIT extends ClientTestBase {
     void poolReadsItsWritesWithLatestConsistency() {
         try (HikariDataSource writers = createPool(0);
                 HikariDataSource readers = createPool(2)) {
-            readers.setConnectionInitSql("SET lockstep.read_consistency = 'latest'");
+            readers.addDataSourceProperty("options", "-c lockstep.read_consistency=latest");
             long customerId = insertCustomer(writers);
             for (int orderCount = 1; orderCount <= 100; orderCount++) {
                 new JdbcTemplate(writers).update(INSERT_ORDER, customerId, orderCount);

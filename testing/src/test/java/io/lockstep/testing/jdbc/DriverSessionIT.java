@@ -4,15 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.collect.ObjectArrays;
 import com.zaxxer.hikari.HikariDataSource;
 import io.lockstep.testing.KnownBug;
 import io.lockstep.testing.process.TestCluster;
 import io.lockstep.testing.session.SqlSession;
+import java.io.StringReader;
+import java.io.Writer;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -21,9 +27,14 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** Less common JDBC calls keep the driver's promises: one session for all connections, atomic batches and failover. */
 class DriverSessionIT {
+    private static final String[] SCHEMA = {
+        "CREATE TABLE orders (id bigint PRIMARY KEY)",
+        "CREATE MATERIALIZED VIEW totals AS SELECT id, count(*) FROM orders GROUP BY id"
+    };
     private static final AtomicLong ORDER_IDS = new AtomicLong();
 
     @AutoClose
@@ -43,9 +54,7 @@ class DriverSessionIT {
     @BeforeAll
     static void startCluster() throws Exception {
         cluster = TestCluster.start();
-        cluster.execute(
-                "CREATE TABLE orders (id bigint PRIMARY KEY)",
-                "CREATE MATERIALIZED VIEW totals AS SELECT id, count(*) FROM orders GROUP BY id");
+        cluster.execute(SCHEMA);
     }
 
     @Test
@@ -55,13 +64,13 @@ class DriverSessionIT {
         assertThat(staleCount).as("stale reads").isZero();
     }
 
-    @Test
-    void sharedTokenCoversAWriteBeforeASessionReset() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "; DELETE FROM orders WHERE id = 0"})
+    void sharedTokenCoversAWriteBeforeASessionReset(String followingSql) throws SQLException {
         int staleCount = countStaleReads(
-                createWriter("BEGIN; INSERT INTO orders VALUES (?); COMMIT; SET lockstep.session = ''"),
+                createWriter("BEGIN; INSERT INTO orders VALUES (?); COMMIT; SET lockstep.session = ''" + followingSql),
                 reader -> reader);
 
-        knownBug.expectIntermittentFailure("stale reads");
         assertThat(staleCount).as("stale reads").isZero();
     }
 
@@ -75,8 +84,22 @@ class DriverSessionIT {
             default -> (Connection) reader.unwrap(PGConnection.class);
         });
 
-        knownBug.expectIntermittentFailure("stale reads");
         assertThat(staleCount).as("stale reads").isZero();
+    }
+
+    @Test
+    void sharedTokenReachesTheCopyApi() throws Exception {
+        try (Connection writer = connect(cluster);
+                Connection reader = connect(cluster)) {
+            CopyManager copies = reader.unwrap(PGConnection.class).getCopyAPI();
+            for (int i = 0; i < 200; i++) {
+                long id = ORDER_IDS.incrementAndGet();
+                createWriter("INSERT INTO orders VALUES (?)").insertOrder(writer, id);
+                String sql = "COPY (SELECT * FROM totals WHERE id = " + id + ") TO STDOUT";
+
+                assertThat(copies.copyOut(sql, Writer.nullWriter())).isOne();
+            }
+        }
     }
 
     @Test
@@ -91,6 +114,31 @@ class DriverSessionIT {
             assertThatThrownBy(insert::executeBatch).hasMessageContaining("violates check constraint");
             String rowCount = queryValue(connection, "SELECT count(*) FROM lines WHERE k = 1");
 
+            assertThat(rowCount).isEqualTo("0");
+            for (int i = 0; i < 300; i++) {
+                insert.setInt(1, i);
+                insert.addBatch();
+            }
+            assertThat(insert.executeBatch()).hasSize(300).containsOnly(1);
+            assertThat(connection.getAutoCommit()).isTrue();
+            try (Connection other = cluster.connect(1)) {
+                assertThat(queryValue(other, "SELECT count(*) FROM lines WHERE k = 1"))
+                        .isEqualTo("300");
+            }
+        }
+    }
+
+    @Test
+    void stockDriverBatchLeavesNoRow() throws Exception {
+        cluster.execute("CREATE TABLE parts (k int, i int CHECK (i < 300), PRIMARY KEY (k, i))");
+        try (Connection connection = cluster.connect(0);
+                Statement batch = connection.createStatement()) {
+            for (int i = 1; i <= 300; i++) {
+                batch.addBatch("INSERT INTO parts VALUES (1, " + i + ")");
+            }
+            assertThatThrownBy(batch::executeBatch).hasMessageContaining("violates check constraint");
+            String rowCount = queryValue(connection, "SELECT count(*) FROM parts WHERE k = 1");
+
             knownBug.expectFailure("but was: \"255\"");
             assertThat(rowCount).isEqualTo("0");
         }
@@ -102,13 +150,12 @@ class DriverSessionIT {
         try (HikariDataSource pool = new HikariDataSource()) {
             pool.setJdbcUrl(cluster.getJdbcUrl(0));
             pool.setAutoCommit(false);
-            pool.setConnectionInitSql("SET lockstep.read_consistency = 'latest'");
+            pool.addDataSourceProperty("options", "-c lockstep.read_consistency=latest");
             try (Connection connection = pool.getConnection()) {
                 // The pool does this when a connection that has only read is returned.
                 connection.rollback();
                 String consistency = queryValue(connection, "SHOW lockstep.read_consistency");
 
-                knownBug.expectFailure("but was: \"session\"");
                 assertThat(consistency).isEqualTo("latest");
             }
         }
@@ -125,8 +172,65 @@ class DriverSessionIT {
             ownCluster.killNode(0);
             SQLException failure = catchThrowableOfType(SQLException.class, () -> queryValue(connection, "SELECT 1"));
 
-            knownBug.expectFailure("08006");
             assertThat(failure == null ? null : failure.getSQLState()).isNull();
+        }
+    }
+
+    @Test
+    void idleConnectionsSurviveARestartOfAllNodes() throws Exception {
+        try (TestCluster ownCluster = TestCluster.start();
+                Connection writer = connect(ownCluster);
+                Connection reader = connect(ownCluster)) {
+            ownCluster.execute(SCHEMA);
+            PGConnection unwrapped = writer.unwrap(PGConnection.class);
+            OrderWriter inserter = createWriter("INSERT INTO orders VALUES (?)");
+            for (long id = 0; id < 50; id++) {
+                inserter.insertOrder(writer, id);
+            }
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                ownCluster.killNode(nodeId);
+                ownCluster.startStoppedNodes();
+            }
+            assertThat(queryValue(writer, "SELECT count(*) FROM orders")).isEqualTo("50");
+            for (long id = 50; id < 150; id += 2) {
+                inserter.insertOrder(writer, id);
+                unwrapped.getCopyAPI().copyIn("COPY orders FROM STDIN", new StringReader(id + 1 + "\n"));
+
+                assertThat(queryValue(reader, "SELECT count(*) FROM totals WHERE id = " + (id + 1)))
+                        .isEqualTo("1");
+            }
+        }
+    }
+
+    @Test
+    void connectionsFollowTheirUrlToAnotherCluster() throws Exception {
+        try (TestCluster oldCluster = TestCluster.start();
+                TestCluster newCluster = TestCluster.start()) {
+            String createUser = "CREATE USER shop SUPERUSER PASSWORD 'secret'";
+            int urlPort = newCluster.getSqlPort(0);
+            String url = "jdbc:lockstep://127.0.0.1:" + urlPort + "/lockstep?user=shop&password=secret"
+                    + InterceptingSocketFactory.URL_OPTION;
+            OrderWriter inserter = createWriter("INSERT INTO orders VALUES (?)");
+            List<Connection> connections = new ArrayList<>();
+            for (TestCluster target : List.of(oldCluster, newCluster)) {
+                target.execute(ObjectArrays.concat(SCHEMA, createUser));
+                InterceptingSocketFactory.redirectPort(urlPort, target.getSqlPort(0));
+                Connection connection = DriverManager.getConnection(url);
+                connections.add(connection);
+                connection.setAutoCommit(false);
+                for (long id = 0; id < 50; id++) {
+                    inserter.insertOrder(connection, id);
+                    connection.commit();
+                }
+            }
+
+            try (Connection plain = newCluster.connect(0);
+                    Connection _ = connections.getLast()) {
+                assertThat(queryValue(plain, "SELECT count(*) FROM orders")).isEqualTo("50");
+            }
+            assertThatThrownBy(() -> inserter.insertOrder(connections.getFirst(), 50))
+                    .hasMessageContaining("another cluster");
+            assertThat(connections.getFirst().isClosed()).isTrue();
         }
     }
 

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.ConnectException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.SocketFactory;
@@ -19,11 +21,18 @@ public final class InterceptingSocketFactory extends SocketFactory {
 
     private static final Map<String, ThrowingConsumer<Socket>> ACTIONS = new ConcurrentHashMap<>();
 
+    private static final Map<Integer, Integer> TARGET_PORTS = new ConcurrentHashMap<>();
+
     static volatile boolean refusesConnections;
 
     /** Runs {@code action} once, before the next write that contains {@code text}. */
     static void runBeforeSending(String text, ThrowingConsumer<Socket> action) {
         ACTIONS.put(text, action);
+    }
+
+    /** Connects later sockets for {@code port} to {@code targetPort}, as a load balancer would. */
+    static void redirectPort(int port, int targetPort) {
+        TARGET_PORTS.put(port, targetPort);
     }
 
     @Override
@@ -55,6 +64,13 @@ public final class InterceptingSocketFactory extends SocketFactory {
     }
 
     private static final class InterceptingSocket extends Socket {
+        @Override
+        public void connect(SocketAddress endpoint, int timeout) throws IOException {
+            InetSocketAddress address = (InetSocketAddress) endpoint;
+            int port = TARGET_PORTS.getOrDefault(address.getPort(), address.getPort());
+            super.connect(new InetSocketAddress(address.getAddress(), port), timeout);
+        }
+
         @Override
         public OutputStream getOutputStream() throws IOException {
             return new FilterOutputStream(super.getOutputStream()) {

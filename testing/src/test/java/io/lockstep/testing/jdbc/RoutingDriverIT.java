@@ -31,6 +31,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
+import org.postgresql.jdbc.PgResultSet;
 import org.postgresql.util.PGInterval;
 import org.postgresql.util.PGobject;
 
@@ -377,7 +378,11 @@ class RoutingDriverIT {
                     assertThat(rows.next()).isTrue();
                     assertThat(rows.getBytes(1)).containsExactly(line);
                 }
-                urls.add(rows.getStatement().getConnection().getMetaData().getURL());
+                urls.add(rows.unwrap(PgResultSet.class)
+                        .getStatement()
+                        .getConnection()
+                        .getMetaData()
+                        .getURL());
             }
             assertThat(urls).hasSizeGreaterThan(1);
         }
@@ -485,7 +490,7 @@ class RoutingDriverIT {
 
     @Test
     void shutdownBeforeTheDriversOwnQueryDoesNotRepeatAWrite() throws Exception {
-        assertThat(incrementDuringShutdown(8802, "SHOW lockstep.token", "lockstep.commit_position"))
+        assertThat(incrementDuringShutdown(8802, "SHOW lockstep.token", "lockstep.route"))
                 .isNull();
     }
 
@@ -533,14 +538,12 @@ class RoutingDriverIT {
     private static String incrementDuringShutdown(long basket, String followingSql, String trigger) throws Exception {
         cluster.execute("INSERT INTO lines VALUES (" + basket + ", 0)");
         try (Connection connection = connect(InterceptingSocketFactory.URL_OPTION);
-                Statement statement = connection.createStatement()) {
+                PreparedStatement statement = connection.prepareStatement(
+                        "UPDATE lines SET line = line + 1 WHERE basket = " + basket + "; " + followingSql)) {
             int nodeId = findPrimaryNodeId(connection);
             InterceptingSocketFactory.runBeforeSending(trigger, _ -> shutDownNode(nodeId));
             try {
-                SQLException failure = catchThrowableOfType(
-                        SQLException.class,
-                        () -> statement.execute(
-                                "UPDATE lines SET line = line + 1 WHERE basket = " + basket + "; " + followingSql));
+                SQLException failure = catchThrowableOfType(SQLException.class, statement::execute);
                 assertThat(findPrimaryNodeId(connection)).isNotEqualTo(nodeId);
                 assertThat(queryLong(connection, SUM_LINES, basket)).isOne();
                 return failure == null ? null : failure.getSQLState();
@@ -630,6 +633,7 @@ class RoutingDriverIT {
             statement.setObject(1, key);
             return statement
                     .executeQuery()
+                    .unwrap(PgResultSet.class)
                     .getStatement()
                     .getConnection()
                     .getMetaData()
