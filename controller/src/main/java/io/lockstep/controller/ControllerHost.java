@@ -16,6 +16,7 @@ import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.StatusReporter;
+import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
@@ -71,7 +72,7 @@ public final class ControllerHost {
         this.replica = new ControllerReplica(
                 runtime, replication, rpc, bootstrap, discovery, mayCreateCluster(runtime, bootstrap, identity));
         this.member = new ClusterMember(runtime, replicationHosts, descriptor, bootstrap.seedIds(), identity, () -> {
-            replica.onNodeJoined();
+            replica.onNodeJoined(new ShardClient(runtime, Service.CONTROLLER.lane(), clusterView()));
 
             followPlacement();
             clusterView().addMetadataListener(rpc.endpoint().loop(), this::followPlacement);

@@ -16,6 +16,7 @@ import io.lockstep.controller.state.Ledger;
 import io.lockstep.controller.state.SnapshotTransfer;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
@@ -54,6 +55,7 @@ final class ControllerReplica implements StateMachine {
     private @Nullable ReplicatedGroup group;
     private @Nullable ClusterCreator creator;
     private @Nullable ControllerLeader leader;
+    private @Nullable ShardClient shards;
 
     ControllerReplica(
             NodeRuntime runtime,
@@ -109,7 +111,8 @@ final class ControllerReplica implements StateMachine {
     }
 
     /** A leader admits nodes only after its own restart of the history, so no other leader must repeat it. */
-    void onNodeJoined() {
+    void onNodeJoined(ShardClient shardClient) {
+        shards = shardClient;
         historyRestartPending = false;
         if (!leading) {
             discovery.cancel();
@@ -170,7 +173,7 @@ final class ControllerReplica implements StateMachine {
         } else if (CatalogUpgrade.isNeeded(state.metadata())) {
             leadAfterUpgrade(state, log);
         } else {
-            leader = new ControllerLeader(rpc, replication, state, null, log);
+            leader = new ControllerLeader(rpc, replication, state, null, () -> shards, log);
         }
     }
 
@@ -197,7 +200,7 @@ final class ControllerReplica implements StateMachine {
                         () -> new CatalogUpgrade(metadata, ledger),
                         upgrade -> {
                             if (leadership == lostLeadershipCount) {
-                                leader = new ControllerLeader(rpc, replication, committed, upgrade, log);
+                                leader = new ControllerLeader(rpc, replication, committed, upgrade, () -> shards, log);
                             }
                         },
                         failure -> {

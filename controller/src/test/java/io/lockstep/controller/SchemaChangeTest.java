@@ -10,12 +10,12 @@ import com.google.common.collect.Iterables;
 import io.lockstep.controller.ControllerCluster.Result;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ControllerClient;
+import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.Dataflow.State;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CatalogChange;
-import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
@@ -99,8 +99,7 @@ class SchemaChangeTest {
     @Test
     void crashRevertsOnlyAnUnconfirmedConstraint() {
         UUID confirmedId = addTentativeCheck("confirmed");
-        cluster.awaitValue(cluster.<Boolean>startCall(
-                3, client -> client.confirmChange(confirmedId).thenApply(_ -> true)));
+        cluster.awaitValue(startCommand(new UUID(1, 1), new ControllerCommand.ConfirmChange(confirmedId)));
         addTentativeCheck("unconfirmed");
         cluster.runUntil(() -> getCurrentTable().checks().size() == 2);
 
@@ -117,11 +116,23 @@ class SchemaChangeTest {
         UUID changeId = addTentativeCheck("reverted");
         cluster.awaitValue(cluster.startChange(defineCheck("concurrent")));
 
-        Result<Long> revert = cluster.startCall(3, client -> client.revertChange(changeId));
+        Result<Long> revert = startCommand(new UUID(1, 1), new ControllerCommand.RevertChange(changeId));
 
         assertThat(cluster.awaitError(revert).sqlState()).isEqualTo(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
         cluster.runUntil(() -> getCurrentTable().checks().size() == 1);
         assertThat(getCurrentTable().checks().getFirst().name()).isEqualTo("concurrent");
+    }
+
+    @Test
+    void provisionalChangeThatArrivesAfterItsRollbackIsRefused() {
+        TableLock lock = TableLock.createPin(
+                new UUID(0, 1), 3, cluster.getMember(3).view().incarnation(), List.of());
+        cluster.awaitValue(cluster.startChange(new CatalogChange.RevertProvisional(lock.ownerId())));
+
+        Result<Long> drop =
+                cluster.startChange(new CatalogChange.Provisional(lock, true, new CatalogChange.Drop(table.id())));
+
+        assertThat(cluster.awaitError(drop)).isEqualTo(CatalogChange.Provisional.REVERTED);
     }
 
     @Test
@@ -221,15 +232,8 @@ class SchemaChangeTest {
 
     /** Returns the change that restores the relations. */
     private CatalogChange dropProvisionally(int... ids) {
-        TableLock lock = new TableLock(
-                new UUID(0, 1),
-                3,
-                cluster.getMember(3).view().incarnation(),
-                List.of(),
-                null,
-                List.of(),
-                List.of(),
-                List.of());
+        TableLock lock = TableLock.createPin(
+                new UUID(0, 1), 3, cluster.getMember(3).view().incarnation(), List.of());
         CatalogChange drops = new CatalogChange.Batch(IntStream.of(ids)
                 .<CatalogChange>mapToObj(CatalogChange.Drop::new)
                 .toList());
@@ -248,13 +252,15 @@ class SchemaChangeTest {
         return Iterables.getOnlyElement(cluster.listDataflows(state));
     }
 
+    private Result<Long> startCommand(UUID requestId, ControllerCommand command) {
+        return cluster.startCall(
+                3, client -> client.startBuild(requestId, command).effectiveCut());
+    }
+
     private UUID addTentativeCheck(String name) {
         UUID changeId = UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
         CatalogChange change = defineCheck(name);
-        cluster.awaitValue(cluster.<Long>startCall(
-                3,
-                client -> client.changeCatalogTentatively(changeId, change, null, ChangePreconditions.NONE)
-                        .effectiveCut()));
+        cluster.awaitValue(startCommand(changeId, new ControllerCommand.ChangeCatalogTentatively(change, null, null)));
         return changeId;
     }
 

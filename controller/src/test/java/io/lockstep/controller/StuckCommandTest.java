@@ -3,6 +3,7 @@ package io.lockstep.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.runtime.work.TaskOwner;
 import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.plan.Plan;
@@ -24,7 +25,7 @@ class StuckCommandTest {
 
         cluster.getMember(0)
                 .client()
-                .changeCatalogTentatively(requestId, change, null, ChangePreconditions.NONE)
+                .startBuild(requestId, new ControllerCommand.ChangeCatalog(change, null, ChangePreconditions.NONE))
                 .effectiveCut()
                 .addCallback((_, failure) -> failures.add(failure));
         cluster.runUntil(() -> !failures.isEmpty());

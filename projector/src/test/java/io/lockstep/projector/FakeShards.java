@@ -56,7 +56,7 @@ final class FakeShards {
         Map<ByteKey, byte[]> rows = tables.computeIfAbsent(table.storageId(), _ -> new TreeMap<>());
         byte[] before = after == null ? rows.remove(new ByteKey(key)) : rows.put(new ByteKey(key), after);
         ByteWriter payload = new ByteWriter();
-        EntryFormat.writeTransactionHeader(payload, new ByteWriter());
+        EntryFormat.writeTransactionHeader(payload, new ByteWriter(), null);
         EntryFormat.writeChange(
                 payload,
                 table.storageId(),

@@ -136,7 +136,7 @@ class ShardRecoveryTest {
     @Test
     void keepsProvisionallyDroppedTableUntilConfirmed() {
         int tableId = cluster.getStorageId("counters");
-        TableLock lock = new TableLock(new UUID(0, 1), 0, 0, List.of(), null, List.of(), List.of(), List.of());
+        TableLock lock = TableLock.createPin(new UUID(0, 1), 0, 0, List.of());
         cluster.applyChange(new CatalogChange.Provisional(lock, true, new CatalogChange.Drop(tableId)));
         simulation.runFor(Duration.ofSeconds(140));
         assertThat(cluster.scan(cluster.awaitCut(), tableId)).hasSize(1);

@@ -22,6 +22,7 @@ import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +59,7 @@ public final class ControllerLeader {
     private final SessionResources sessions;
 
     private final TentativeChanges tentativeChanges;
+    private final CommitResolver commitResolver;
     private final DataflowSupervisor supervisor;
     private final RetentionPolicy retention;
     private final BacklogMonitor backlogMonitor;
@@ -74,6 +77,7 @@ public final class ControllerLeader {
             ReplicationHost replication,
             ControllerState committed,
             @Nullable CatalogUpgrade upgrade,
+            Supplier<@Nullable ShardClient> shards,
             Consumer<ControllerEntry> log) {
         this.committed = committed;
         endpoint = rpc.endpoint();
@@ -98,6 +102,7 @@ public final class ControllerLeader {
         BuildCoordinator builds = new BuildCoordinator(draft, placer, health);
         supervisor = new DataflowSupervisor(draft, builds, placer, health);
         retention = new RetentionPolicy(draft, committed.cuts(), nodes);
+        commitResolver = new CommitResolver(draft, builds, shards);
         tentativeChanges = new TentativeChanges(draft, builds, sessions);
         commands = new CommandExecutor(draft, committed.cuts(), builds, placer, sessions, tentativeChanges);
         responses = new CommandResponses(draft, nodes);
@@ -127,6 +132,10 @@ public final class ControllerLeader {
             case ControllerMessage.Execute execute
             when draft.loop().taskTracker().wasStuck(new TaskOwner.ControllerRequest(execute.requestId())) ->
                 responder.accept(new ControllerMessage.RetryLater("a leader that this command has not stopped before"));
+            case ControllerMessage.Execute execute
+            when !commitResolver.tryResolve(execute.command()) ->
+                responder.accept(
+                        new ControllerMessage.RetryLater("the shard that knows whether the transaction committed"));
             case ControllerMessage.Execute(UUID requestId, long _, ControllerCommand command) -> {
                 draft.loop()
                         .taskTracker()
@@ -204,7 +213,7 @@ public final class ControllerLeader {
         sessions.releaseOrphans();
         deadlocks.removeExpiredWaits();
         tentativeChanges.revertOrphans();
-        tentativeChanges.releaseOrphanedTableLocks();
+        tentativeChanges.releaseOrphanedTableLocks(commitResolver);
         supervisor.superviseDataflows();
         retention.advanceRetainedCut();
         draft.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);

@@ -12,6 +12,7 @@ import io.lockstep.runtime.Message;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Sequence;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,8 +40,11 @@ final class StatusQueries {
 
     Message fetchSequenceCallCounts(List<Integer> sequenceIds) {
         try {
+            // Other sessions still list a sequence that an open transaction has dropped.
+            Catalog catalog = committed.metadata().catalog();
+            Catalog restored = catalog.revertProvisional(catalog.tableLocks());
             return new ControllerMessage.SequenceCallCounts(sequenceIds.stream()
-                    .map(committed.metadata().catalog()::getSequence)
+                    .map(id -> (catalog.findSequence(id) == null ? restored : catalog).getSequence(id))
                     .mapToLong(this::getCallCount)
                     .toArray());
         } catch (SqlException e) {

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Schema changes whose new constraints a gateway is still checking against the existing rows. They are reverted if that
- * gateway disappears, so that no unchecked constraint remains in the catalog.
+ * gateway disappears, so that no unchecked constraint remains in the catalog. Only gateways of feature version 1 send them.
  */
 final class TentativeChanges {
     private static final Logger LOG = LoggerFactory.getLogger(TentativeChanges.class);
@@ -95,12 +95,13 @@ final class TentativeChanges {
         }
     }
 
-    void releaseOrphanedTableLocks() {
+    void releaseOrphanedTableLocks(CommitResolver commitResolver) {
         for (TableLock lock : draft.metadata().catalog().tableLocks()) {
             CatalogChange release = lock.undo() == null
                     ? new CatalogChange.UnlockTables(lock.ownerId())
                     : new CatalogChange.RevertProvisional(lock.ownerId());
             if (sessions.isOrphaned(new LedgerRecord.Session(lock.nodeId(), lock.incarnation(), 0))
+                    && commitResolver.tryResolve(lock.ownerId())
                     && draft.ledger().list(LedgerRecord.Build.class).stream()
                             .noneMatch(build -> release.equals(build.change()))) {
                 try {

@@ -3,10 +3,12 @@ package io.lockstep.controller.state;
 import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.UndoValidator;
 import java.util.List;
 import java.util.UUID;
@@ -58,18 +60,48 @@ public sealed interface LedgerRecord {
             if (change == null) {
                 return catalog.withVersion(catalog.version() + 1);
             }
+            Catalog changed;
+            try {
+                changed = applyChange(catalog, change);
+            } catch (SqlException e) {
+                throw failsOnUncommittedChanges(catalog, change) ? new SqlException(TableLock.CONFLICT) : e;
+            }
+            if (!isResolution()) {
+                UndoValidator.validate(catalog, change, changed);
+            }
+            return changed.reserveIds(Math.max(0, catalog.nextId() - changed.nextId()));
+        }
+
+        private Catalog applyChange(Catalog catalog, CatalogChange applied) {
             if (preconditions != null) {
                 preconditions.checkCatalog(catalog);
             }
-            Catalog changed =
-                    catalog.reserveIds(firstObjectId - catalog.nextId()).apply(change);
-            UndoValidator.validate(catalog, change, changed);
-            return changed.reserveIds(Math.max(0, catalog.nextId() - changed.nextId()));
+            return catalog.reserveIds(firstObjectId - catalog.nextId()).apply(applied);
+        }
+
+        /** Returns whether {@code failed} would succeed after a rollback of the other open transactions. */
+        private boolean failsOnUncommittedChanges(Catalog catalog, CatalogChange failed) {
+            List<TableLock> locks = catalog.tableLocks().stream()
+                    .filter(lock -> lock.undo() != null && !UndoValidator.isOwnedBy(failed, lock.ownerId()))
+                    .toList();
+            try {
+                var _ = applyChange(catalog.revertProvisional(locks), failed);
+                return true;
+            } catch (SqlException _) {
+                return false;
+            }
         }
 
         /** Returns whether the change takes back an earlier one. */
         public boolean isRollback() {
             return change instanceof CatalogChange.RevertProvisional || change instanceof CatalogChange.Undo;
+        }
+
+        /** Returns whether the change only records the outcome of a transaction, which no limit may refuse. */
+        public boolean isResolution() {
+            return change instanceof CatalogChange.ConfirmProvisional
+                    || (change instanceof CatalogChange.PrepareProvisional preparation
+                            && preparation.commitPoint() == null);
         }
 
         public Build withPreconditions(ChangePreconditions newPreconditions) {

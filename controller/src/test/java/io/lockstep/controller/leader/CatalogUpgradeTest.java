@@ -94,7 +94,7 @@ class CatalogUpgradeTest {
                 .withDefault(createCall.apply("~(text,text)#2"), TableColumn.Identity.NONE);
         catalog = catalog.apply(
                 new CatalogChange.CreateTable(Table.of(0, "dropped", List.of(column), List.of(0)), List.of()));
-        TableLock lock = new TableLock(new UUID(0, 1), 0, 0, List.of(), null, List.of(), List.of(), List.of());
+        TableLock lock = TableLock.createPin(new UUID(0, 1), 0, 0, List.of());
         catalog = catalog.apply(new CatalogChange.Provisional(lock, true, bindChange("DROP TABLE dropped")));
 
         Catalog restored =

@@ -111,10 +111,13 @@ record SimpleQuery(
         if (session.token().isAheadOfNode()) {
             return executeOriginal(entry);
         }
-        // If the shape fails, the original text either succeeds or gives the better error.
+        // If the shape fails, the original text either succeeds or gives the better error, unless it would only wait
+        // again.
         return registry.prepare(entry.parsed)
                 .thenCompose(statement -> bindShape(statement, shape))
-                .exceptionally(_ -> Optional.empty())
+                .exceptionallyCompose(failure -> Futures.hasSqlState(failure, SqlState.LOCK_NOT_AVAILABLE)
+                        ? LoopFuture.failedFuture(failure)
+                        : LoopFuture.completedFuture(Optional.empty()))
                 .thenCompose(portal -> portal.isPresent() ? executePortal(portal.get()) : executeOriginal(entry));
     }
 

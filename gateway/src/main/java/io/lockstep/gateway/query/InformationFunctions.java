@@ -34,7 +34,7 @@ public final class InformationFunctions {
     }
 
     private static Catalog getCatalog(Session session) {
-        return WorkMeter.callOnLoop(session.transaction()::getCatalog);
+        return WorkMeter.callOnLoop(session.schema().committedSchema()::getCatalog);
     }
 
     private static @Nullable Object readSession(Session session, String name, Object[] arguments) {

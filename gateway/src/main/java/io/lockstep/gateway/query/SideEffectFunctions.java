@@ -11,8 +11,10 @@ import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.Sequence;
+import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.type.Jsonb;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +92,13 @@ final class SideEffectFunctions {
 
     private static LoopFuture<Long> advanceSequence(Session session, Object[] arguments) {
         session.checkAccess(Privilege.WRITE, "nextval()");
+        TableLock conflict = findSequenceConflict(session, arguments);
+        if (conflict != null) {
+            return session.schema()
+                    .tableLocks()
+                    .awaitRelease(conflict)
+                    .thenCompose(_ -> advanceSequence(session, arguments));
+        }
         Sequence sequence = getSequence(session, arguments);
         return publishSequence(session, sequence).thenCompose(_ -> takeNextValue(session, sequence));
     }
@@ -112,6 +121,13 @@ final class SideEffectFunctions {
 
     private static LoopFuture<Long> setSequence(Session session, Object[] arguments) {
         session.checkAccess(Privilege.WRITE, "setval()");
+        TableLock conflict = findSequenceConflict(session, arguments);
+        if (conflict != null) {
+            return session.schema()
+                    .tableLocks()
+                    .awaitRelease(conflict)
+                    .thenCompose(_ -> setSequence(session, arguments));
+        }
         Sequence sequence = getSequence(session, arguments);
         long value = (long) arguments[1];
         if (value < sequence.minValue() || value > sequence.maxValue()) {
@@ -153,6 +169,20 @@ final class SideEffectFunctions {
         return session.schema().isUnpublished(sequence.id())
                 ? session.schema().getChanges().publishEarly()
                 : LoopFuture.DONE;
+    }
+
+    /** Returns the lock of another transaction that has created, altered or dropped the sequence of {@code arguments}. */
+    private static @Nullable TableLock findSequenceConflict(Session session, Object[] arguments) {
+        Catalog catalog = session.transaction().getPublishedCatalog();
+        int sequenceId = (int) (long) arguments[0];
+        return catalog.tableLocks().isEmpty()
+                ? null
+                : session.schema()
+                        .tableLocks()
+                        .findConflict(
+                                catalog,
+                                lock -> lock.undo() != null
+                                        && lock.undo().changedIds().contains(sequenceId));
     }
 
     private static Sequence getSequence(Session session, Object[] arguments) {

@@ -6,7 +6,7 @@ import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Iterators;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
@@ -37,7 +37,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -108,17 +107,19 @@ public final class SystemViews {
                         .awaitCoverage(true)
                         .thenCompose(_ -> session.token().awaitNode())
                 : session.token().awaitSchema();
-        return freshness.thenCompose(_ -> {
-            SystemCatalog catalog = new SystemCatalog(session.transaction().getCatalog());
-            LoopFuture<List<Object[]>> rows = new LoopFuture<>();
-            session.lane()
-                    .loop()
-                    .runBlocking(
-                            () -> requireNonNull(catalog.getRows(name), name),
-                            rows::complete,
-                            rows::completeExceptionally);
-            return rows;
-        });
+        return freshness
+                .thenCompose(_ -> session.schema().committedSchema().awaitCatalog())
+                .thenCompose(committed -> {
+                    SystemCatalog catalog = new SystemCatalog(committed);
+                    LoopFuture<List<Object[]>> rows = new LoopFuture<>();
+                    session.lane()
+                            .loop()
+                            .runBlocking(
+                                    () -> requireNonNull(catalog.getRows(name), name),
+                                    rows::complete,
+                                    rows::completeExceptionally);
+                    return rows;
+                });
     }
 
     private static LoopFuture<List<Object[]>> exportCatalog(Session session) {
@@ -130,9 +131,12 @@ public final class SystemViews {
     /** Lists the last value that any node has reserved. */
     private static LoopFuture<List<Object[]>> listSequences(Session session) {
         List<Object[]> rows = new ArrayList<>();
-        Iterator<List<Sequence>> batches = Iterators.partition(
-                session.transaction().getCatalog().sequences().iterator(), SEQUENCES_PER_REQUEST);
-        return Futures.repeatWhile(batches::hasNext, () -> addSequenceRows(session, batches.next(), rows))
+        return session.schema()
+                .committedSchema()
+                .awaitCatalog()
+                .thenCompose(catalog -> Futures.forEach(
+                        Iterables.partition(catalog.sequences(), SEQUENCES_PER_REQUEST),
+                        batch -> addSequenceRows(session, batch, rows)))
                 .thenApply(_ -> rows);
     }
 

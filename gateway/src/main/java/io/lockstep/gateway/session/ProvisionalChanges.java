@@ -15,13 +15,14 @@ import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.UndoRecord;
 import io.lockstep.sql.plan.WritePlan;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The published DDL of a transaction from the first change on that no compensation could undo, such as a DROP TABLE. The old
- * relations and their rows are kept until the commit confirms the changes. A rollback restores them, and so does the
- * controller if this node fails.
+ * The DDL that a transaction has published, but not committed. The old relations and their rows are kept until the commit confirms
+ * the changes. Only the controller restores them: at a rollback, or if this node fails.
  */
 public final class ProvisionalChanges {
     private final Session session;
@@ -32,6 +33,8 @@ public final class ProvisionalChanges {
     private boolean isInDoubt;
     /** Whether the transaction has written rows that the restored schema might not allow. */
     private boolean hasDependentWrites;
+    /** Whether a new constraint may hold only with the transaction's uncommitted rows. */
+    private boolean usesOwnWrites;
 
     ProvisionalChanges(Session session, TableLocks tableLocks) {
         this.session = session;
@@ -57,19 +60,13 @@ public final class ProvisionalChanges {
             ChangePreconditions preconditions,
             Supplier<LoopFuture<Void>> verification) {
         checkInEffect(session.lane().cluster().metadata().catalog());
-        lock = tableLocks.createLock(List.of(), List.of(), List.of(), List.of());
+        lock = tableLocks.createLock(List.of());
         isInDoubt = true;
         return SchemaPublisher.publish(
-                        session,
-                        new CatalogChange.Provisional(lock, !hasPublished, change),
-                        base,
-                        preconditions,
-                        List.of())
+                        session, new CatalogChange.Provisional(lock, !hasPublished, change), base, preconditions)
                 .whenComplete((_, failure) -> {
                     hasPublished |= failure == null;
-                    if (failure != null
-                            && (Futures.isError(failure, TableLock.CONFLICT)
-                                    || ChangePreconditions.isStaleBinding(failure))) {
+                    if (failure != null && !Futures.hasSqlState(failure, SqlState.TRANSACTION_RESOLUTION_UNKNOWN)) {
                         isInDoubt = false;
                         lock = hasPublished ? lock : null;
                     }
@@ -85,40 +82,58 @@ public final class ProvisionalChanges {
         }
     }
 
-    /** Records a write under {@code catalog}, which has passed {@link #checkInEffect}. */
+    /** Records a write under the published {@code catalog}, which has passed {@link #checkInEffect}. */
     public void recordWrite(Catalog catalog, WritePlan write) {
         TableLock held = findLock(catalog);
-        if (held == null) {
+        Table table = catalog.findTable(write.tableId());
+        if (held == null || table == null || hasDependentWrites) {
             return;
         }
         UndoRecord undo = requireNonNull(held.undo());
-        Table table = catalog.getTable(write.tableId());
-        hasDependentWrites |= undo.restoresConstraints(table)
-                || (removesKeys(table, write)
-                        && ShardPlan.listRelatedTables(catalog, table.id()).stream()
-                                .anyMatch(related ->
-                                        held.tableIds().contains(related.id()) && !undo.discardsRows(related)));
+        hasDependentWrites = undo.restoresConstraints(table);
+        if (!hasDependentWrites && removesKeys(table, write)) {
+            Set<Integer> parentIds = undo.listRestoredParentIds(catalog);
+            hasDependentWrites = ShardPlan.listRelatedTables(catalog, table.id()).stream()
+                    .anyMatch(related -> parentIds.contains(related.id()) && !undo.discardsRows(related));
+        }
     }
 
-    /** Returns whether the changes have to be confirmed before the transaction's rows commit. */
+    /** Returns whether the transaction's rows must not commit unless the changes do. */
     boolean hasDependentWrites() {
         return hasDependentWrites;
     }
 
-    LoopFuture<Void> confirm() {
-        if (lock == null) {
-            return LoopFuture.DONE;
-        }
-        CatalogChange confirmation = new CatalogChange.ConfirmProvisional(lock.ownerId());
-        // Other sessions read from the cut of the confirmation on, so that cut must have the new rows.
-        return session.token()
-                .awaitVisibility()
-                .thenCompose(_ -> SchemaPublisher.publish(session, confirmation, ChangePreconditions.NONE))
+    void recordUseOfOwnWrites() {
+        usesOwnWrites = true;
+    }
+
+    /** Returns whether the changes would lose data, or leave a constraint violated, if they committed without the rows. */
+    boolean dependsOnRows() {
+        return usesOwnWrites || discardsData();
+    }
+
+    /** Returns whether the changes have dropped or truncated a table, or dropped a column. */
+    boolean discardsData() {
+        Catalog catalog = session.lane().cluster().metadata().catalog();
+        TableLock held = findLock(catalog);
+        return held != null && requireNonNull(held.undo()).restoresData(catalog);
+    }
+
+    /** From then on {@code commitPoint} decides whether the changes last, and {@link #resolve} applies that decision. */
+    LoopFuture<Void> setCommitPoint(TableLock.CommitPoint commitPoint, ChangePreconditions preconditions) {
+        CatalogChange preparation = new CatalogChange.PrepareProvisional(getOwnerId(), commitPoint);
+        return SchemaPublisher.retryConflicts(
+                session, () -> SchemaPublisher.publish(session, preparation, preconditions));
+    }
+
+    /** Other sessions read from the cut of the confirmation on, so this waits until a cut has the session's rows. */
+    LoopFuture<Void> confirm(ChangePreconditions preconditions) {
+        return SchemaPublisher.publish(session, new CatalogChange.ConfirmProvisional(getOwnerId()), preconditions)
                 .thenRun(this::reset);
     }
 
-    /** Never fails. */
-    LoopFuture<Void> revert() {
+    /** Makes the controller revert the changes, or confirm them if their commit point has committed them. Never fails. */
+    LoopFuture<Void> resolve() {
         if (lock == null) {
             return LoopFuture.DONE;
         }
@@ -130,11 +145,15 @@ public final class ProvisionalChanges {
                 .exceptionally(failure -> {
                     session.sendWarning(
                             SqlState.WARNING,
-                            "the dropped or truncated relations will be restored in the background: "
+                            "the changed relations stay locked until the transaction has ended in the background: "
                                     + Futures.toSqlError(failure).message());
                     var _ = tableLocks.sendRelease(reversal);
                     return null;
                 });
+    }
+
+    UUID getOwnerId() {
+        return requireNonNull(lock).ownerId();
     }
 
     private static boolean removesKeys(Table table, WritePlan write) {
@@ -158,5 +177,6 @@ public final class ProvisionalChanges {
         hasPublished = false;
         isInDoubt = false;
         hasDependentWrites = false;
+        usesOwnWrites = false;
     }
 }

@@ -1,18 +1,20 @@
 package io.lockstep.gateway.session;
 
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.transaction.PartialCommits;
 import io.lockstep.gateway.transaction.RowParticipant;
 import io.lockstep.gateway.transaction.SchemaParticipant;
 import io.lockstep.gateway.transaction.TransactionCoordinator;
 import io.lockstep.protocol.shard.Operation;
+import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.runtime.async.LoopFuture;
-import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
-import io.lockstep.sql.catalog.CatalogUndo;
 import io.lockstep.sql.catalog.ChangePreconditions;
+import io.lockstep.sql.catalog.FeatureVersion;
+import io.lockstep.sql.catalog.Privilege;
+import io.lockstep.sql.catalog.TableLock;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,13 +24,21 @@ public final class SchemaTransaction implements SchemaParticipant {
     private final Session session;
     private final TableLocks tableLocks;
     private final ProvisionalChanges provisionalChanges;
+    private final CommittedSchema committedSchema;
+    private final UserChanges userChanges = new UserChanges();
     private @Nullable SchemaChanges changes;
+    private ChangePreconditions commitPreconditions = ChangePreconditions.NONE;
     private boolean commitsBeforeRows;
 
     SchemaTransaction(Session session) {
         this.session = session;
         this.tableLocks = new TableLocks(session);
         this.provisionalChanges = new ProvisionalChanges(session, tableLocks);
+        this.committedSchema = new CommittedSchema(session, tableLocks);
+    }
+
+    public CommittedSchema committedSchema() {
+        return committedSchema;
     }
 
     public TableLocks tableLocks() {
@@ -60,29 +70,49 @@ public final class SchemaTransaction implements SchemaParticipant {
 
     public SchemaChanges getChanges() {
         if (changes == null) {
-            changes = new SchemaChanges(session, tableLocks, provisionalChanges);
+            changes = new SchemaChanges(session, provisionalChanges);
         }
         return changes;
     }
 
-    /**
-     * Runs DDL that was bound against {@code catalog}. Outside a block it commits together with the writes before it.
-     */
+    /** Returns the schema that statements are bound against, given the one that the transaction would see without its DDL. */
+    Catalog applyPrivateChanges(Catalog published) {
+        return userChanges.applyTo(hasUnpublishedChanges() ? getChanges().getLocalCatalog() : published);
+    }
+
+    /** Runs DDL that was bound against {@code catalog}. Outside a block, a change of relations is published at once. */
     public LoopFuture<Void> applyChange(
             Catalog catalog, CatalogChange change, List<SchemaPublisher.Validation> validations) {
-        SchemaChanges pending = getChanges();
-        pending.add(catalog, change, validations);
-        if (session.coordinator().isInBlock()) {
+        TransactionCoordinator coordinator = session.coordinator();
+        if (UserChanges.isUserChange(change)) {
+            userChanges.add(catalog, change);
+            coordinator.recordSchemaStatement();
             return LoopFuture.DONE;
         }
-        return Futures.call(() -> commitStatement(pending, change))
-                .exceptionallyCompose(failure -> pending.rollBack().thenCompose(_ -> LoopFuture.failedFuture(failure)))
-                .whenComplete((_, _) -> changes = null);
+        boolean isFirst = !provisionalChanges.isActive();
+        boolean isWholeTransaction = !isActive()
+                && !coordinator.rows().isActive()
+                && !session.transaction().mayContinue();
+        SchemaChanges pending = getChanges();
+        pending.add(catalog, change, validations);
+        if (coordinator.isInBlock()) {
+            return LoopFuture.DONE;
+        }
+        return Futures.call(() -> isWholeTransaction && !pending.needsRowChecks()
+                        ? pending.publishPermanently(List.of())
+                        : coordinator.rows().flush().thenCompose(_ -> pending.publishProvisionally()))
+                .whenComplete((_, _) -> changes = null)
+                .thenRun(coordinator::recordSchemaStatement)
+                // Without a change in doubt, the statement can be bound again.
+                .exceptionallyCompose(failure -> (isFirst && provisionalChanges.isActive()
+                                ? provisionalChanges.resolve().thenCompose(_ -> tableLocks.releaseAll())
+                                : LoopFuture.DONE)
+                        .thenCompose(_ -> LoopFuture.failedFuture(failure)));
     }
 
     @Override
     public boolean isActive() {
-        return changes != null || provisionalChanges.isActive();
+        return changes != null || provisionalChanges.isActive() || !userChanges.isEmpty();
     }
 
     @Override
@@ -96,13 +126,13 @@ public final class SchemaTransaction implements SchemaParticipant {
     }
 
     @Override
-    public void checkEarlyCommitAllowed() {
-        if (provisionalChanges.hasDependentWrites()) {
-            throw new SqlException(
-                            SqlState.ACTIVE_SQL_TRANSACTION,
-                            "this statement commits rows early, but they depend on a DROP or TRUNCATE that can still be rolled back")
-                    .withHint("Run COMMIT after the DROP or TRUNCATE.");
-        }
+    public boolean hasDependentWrites() {
+        return provisionalChanges.hasDependentWrites();
+    }
+
+    @Override
+    public boolean discardsData() {
+        return provisionalChanges.discardsData();
     }
 
     @Override
@@ -110,29 +140,71 @@ public final class SchemaTransaction implements SchemaParticipant {
         Catalog catalog = session.lane().cluster().metadata().catalog();
         provisionalChanges.checkInEffect(catalog);
         SchemaChanges pending = getChanges();
-        pending.checkPrivilege(catalog);
-        // Otherwise the rows go first, so that a node failure discards old rows only if their replacements
-        // have committed.
-        commitsBeforeRows =
-                provisionalChanges.isActive() ? provisionalChanges.hasDependentWrites() : pending.precedesRowChanges();
-        return pending.publishForCommit()
-                .thenCompose(_ -> commitsBeforeRows
-                                && needsConfirmation()
-                                && session.coordinator().rows().isActive()
-                        ? pending.pinUsedTables()
-                        : LoopFuture.DONE);
+        boolean changesRelations = provisionalChanges.isActive() || pending.hasUnpublishedChanges();
+        if (!changesRelations && userChanges.isEmpty()) {
+            return LoopFuture.DONE;
+        }
+        commitPreconditions = new ChangePreconditions(
+                Map.of(),
+                null,
+                session.findAuthor(
+                        !changesRelations && userChanges.changesOnlyPasswordOf(session.user())
+                                ? Privilege.READ
+                                : Privilege.ADMIN));
+        commitPreconditions.checkCatalog(catalog);
+        RowParticipant rows = session.coordinator().rows();
+        if (!provisionalChanges.isActive() && !rows.isActive() && !pending.needsRowChecks()) {
+            return changesRelations ? pending.publishPermanently(userChanges.listChanges()) : publishUserChanges();
+        }
+        boolean precedesRows = !provisionalChanges.isActive() && pending.precedesRowChanges();
+        return publishRemainingChanges(pending).thenCompose(_ -> {
+            // Otherwise the rows go first, so that a node failure discards old rows only if their replacements have
+            // committed.
+            commitsBeforeRows = rows.hasWrites()
+                    && !canCommitInShard()
+                    && (precedesRows || hasDependentWrites() || !provisionalChanges.dependsOnRows());
+            return commitsBeforeRows ? pinUsedTables() : LoopFuture.DONE;
+        });
+    }
+
+    @Override
+    public boolean canCommitInShard() {
+        return supportsCommitPoints()
+                && session.coordinator().rows().getLockedKeys().size() == 1;
+    }
+
+    @Override
+    public LoopFuture<Void> attachTo(ShardTransaction transaction) {
+        return session.callShard(() -> transaction.attachSchemaChanges(provisionalChanges.getOwnerId()))
+                .thenCompose(_ -> setCommitPoint(transaction.shardId()));
     }
 
     @Override
     public LoopFuture<Void> commit() {
-        // Even a confirmation that fails may take effect, and a compensation would then drop the only remaining table.
-        getChanges().discardCompensations();
-        return provisionalChanges.confirm();
+        if (supportsCommitPoints() && (commitsBeforeRows || !userChanges.isEmpty())) {
+            return setCommitPoint(null);
+        }
+        return provisionalChanges
+                .confirm(commitPreconditions)
+                .thenCompose(_ -> userChanges.isEmpty()
+                        ? LoopFuture.DONE
+                        : PartialCommits.runAfter("the transaction's changes of relations", this::publishUserChanges));
+    }
+
+    @Override
+    public LoopFuture<Void> finishCommit() {
+        changes = null;
+        userChanges.clear();
+        LoopFuture<Void> confirmation = provisionalChanges.isActive()
+                ? Futures.call(() -> provisionalChanges.confirm(ChangePreconditions.NONE))
+                        .exceptionallyCompose(_ -> provisionalChanges.resolve())
+                : LoopFuture.DONE;
+        return confirmation.thenCompose(_ -> tableLocks.releaseAll());
     }
 
     @Override
     public LoopFuture<Void> abort() {
-        return provisionalChanges.revert().thenCompose(_ -> changes == null ? LoopFuture.DONE : changes.rollBack());
+        return provisionalChanges.resolve();
     }
 
     /**
@@ -154,40 +226,59 @@ public final class SchemaTransaction implements SchemaParticipant {
         });
     }
 
-    int countChanges() {
-        return changes == null ? 0 : changes.size();
-    }
-
-    void rollBackTo(int changeCount) {
-        if (changes != null) {
-            changes.rollBackTo(changeCount);
-        }
+    /** Returns what takes back the changes after this call, or throws if some of them have been published by then. */
+    Runnable createSavepoint() {
+        int changeCount = changes == null ? 0 : changes.size();
+        int userChangeCount = userChanges.size();
+        return () -> {
+            if (changes != null) {
+                changes.rollBackTo(changeCount);
+            }
+            userChanges.rollBackTo(userChangeCount);
+        };
     }
 
     /** Releases the table locks. Never fails. */
     LoopFuture<Void> finishTransaction() {
         changes = null;
+        userChanges.clear();
+        committedSchema.clearCache();
         return tableLocks.releaseAll();
     }
 
-    private LoopFuture<Void> commitStatement(SchemaChanges pending, CatalogChange change) {
-        TransactionCoordinator coordinator = session.coordinator();
-        Catalog before = pending.getBaseCatalog();
-        Catalog after = pending.getLocalCatalog();
-        // Rows must survive the failure of a later statement, so their removal stays provisional, and so does all DDL
-        // after it.
-        if (!provisionalChanges.isActive()
-                && !(session.transaction().mayContinue() && CatalogUndo.discardsData(before, after))) {
-            return coordinator.commitSchemaEarly().thenCompose(_ -> tableLocks.releaseAll());
+    /** Changes of users alone need a lock too, which holds their commit point. */
+    private LoopFuture<Void> publishRemainingChanges(SchemaChanges pending) {
+        if (pending.hasUnpublishedChanges()) {
+            return pending.publishProvisionally();
         }
-        checkEarlyCommitAllowed();
-        return coordinator
-                .rows()
-                .flush()
-                .thenCompose(_ -> before.users().equals(after.users())
-                        ? pending.publishProvisionally()
-                        : SchemaPublisher.publish(session, change, pending.createPreconditions())
-                                .thenRun(coordinator::recordEarlySchemaCommit))
-                .thenCompose(_ -> coordinator.commitWritesEarly());
+        return provisionalChanges.isActive()
+                ? LoopFuture.DONE
+                : provisionalChanges.publish(
+                        new CatalogChange.Batch(List.of()), null, commitPreconditions, () -> LoopFuture.DONE);
+    }
+
+    private LoopFuture<Void> publishUserChanges() {
+        CatalogChange change = new CatalogChange.Batch(userChanges.listChanges());
+        return SchemaPublisher.retryConflicts(
+                session, () -> SchemaPublisher.publish(session, change, commitPreconditions));
+    }
+
+    /** From then on, only DDL that the shards already know of can invalidate the transaction's plans. */
+    private LoopFuture<Void> pinUsedTables() {
+        Catalog catalog = session.lane().cluster().metadata().catalog();
+        CatalogChange pin =
+                tableLocks.createPlanLock(session.coordinator().rows().getUsedTableIds(), catalog);
+        return SchemaPublisher.retryConflicts(
+                        session, () -> SchemaPublisher.publish(session, pin, ChangePreconditions.NONE))
+                .thenCompose(_ -> adoptSchema(catalog, catalog));
+    }
+
+    private LoopFuture<Void> setCommitPoint(@Nullable Integer shardId) {
+        return provisionalChanges.setCommitPoint(
+                new TableLock.CommitPoint(shardId, userChanges.listChanges()), commitPreconditions);
+    }
+
+    private boolean supportsCommitPoints() {
+        return session.lane().cluster().metadata().catalog().featureVersion() >= FeatureVersion.SINGLE_COMMIT_POINT;
     }
 }

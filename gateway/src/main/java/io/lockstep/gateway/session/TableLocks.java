@@ -7,12 +7,12 @@ import io.lockstep.gateway.lane.CutWaiters;
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.protocol.cluster.LockId;
+import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
-import io.lockstep.sql.catalog.CatalogUndo;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableLock;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -43,23 +43,40 @@ public final class TableLocks {
                 .orElse(null);
     }
 
+    /** Returns the locks in {@code catalog} under which other transactions have changed relations. */
+    public List<TableLock> listOtherProvisionalLocks(Catalog catalog) {
+        return catalog.tableLocks().isEmpty()
+                ? List.of()
+                : catalog.tableLocks().stream()
+                        .filter(lock -> lock.undo() != null && !lock.ownerId().equals(ownerId))
+                        .toList();
+    }
+
     /** Waits for the end of the transaction that holds {@code lock}. */
     public LoopFuture<Void> awaitRelease(TableLock lock) {
-        String reason = "an open transaction on node " + lock.nodeId()
-                + " has created, altered, truncated or dropped this table or a related one";
-        if (session.transaction().isolation().getHeldSnapshot() != null) {
-            // The catalog of a held cut keeps the lock forever.
-            throw new SqlException(SqlState.SERIALIZATION_FAILURE, reason).withHint("Retry the transaction.");
-        }
+        checkCanWait(lock);
         LoopFuture<Void> release = session.awaitCut(
                 _ -> findConflict(
                                 session.lane().cluster().metadata().catalog(),
                                 held -> held.ownerId().equals(lock.ownerId()))
                         == null,
-                _ -> reason);
+                _ -> describeLock(lock));
         return LockWaitReporter.reportUntil(session, new LockId.Tables(lock.ownerId()), release)
                 .thenRun(() -> session.token()
                         .addCut(session.lane().cluster().latestCut().number()));
+    }
+
+    /** Fails with 40001 if the transaction holds a cut, whose catalog keeps {@code lock} forever. */
+    void checkCanWait(TableLock lock) {
+        if (session.transaction().isolation().getHeldSnapshot() != null) {
+            throw new SqlException(SqlState.SERIALIZATION_FAILURE, describeLock(lock))
+                    .withHint("Retry the transaction.");
+        }
+    }
+
+    private static String describeLock(TableLock lock) {
+        return "an open transaction on node " + lock.nodeId()
+                + " has created, altered, truncated or dropped this table or a related one";
     }
 
     /** Returns a catalog after {@code staleVersion} in which no other transaction locks the table of {@code write}. */
@@ -69,22 +86,22 @@ public final class TableLocks {
             if (findConflict(catalog, _ -> true) == null) {
                 return LoopFuture.completedFuture(catalog);
             }
-            return SessionWork.compute(session, () -> write.replan(catalog)).thenCompose(plan -> {
-                TableLock conflict = findConflict(catalog, lock -> lock.blocksWrite(plan.tableId(), plan.isDelete()));
-                return conflict == null
-                        ? LoopFuture.completedFuture(catalog)
-                        : awaitRelease(conflict).thenCompose(_ -> awaitWritableCatalog(catalog.version(), write));
-            });
+            List<TableLock> locks = listOtherProvisionalLocks(catalog);
+            return SessionWork.compute(session, () -> findWriteConflict(catalog, locks, write))
+                    .thenCompose(conflict -> conflict == null
+                            ? LoopFuture.completedFuture(catalog)
+                            : awaitRelease(conflict).thenCompose(_ -> awaitWritableCatalog(catalog.version(), write)));
         });
     }
 
-    /** Returns the lock that keeps other sessions from whatever a compensation of the change would discard or fail on. */
-    CatalogChange createCompensationLock(Catalog before, Catalog after) {
-        return createLockChange(
-                CatalogUndo.listDiscardingTableIds(before, after),
-                CatalogUndo.listRequiredIds(before, after),
-                CatalogUndo.listRequiredNames(before, after),
-                CatalogUndo.listCascadingTableIds(before, after));
+    private @Nullable TableLock findWriteConflict(
+            Catalog catalog, List<TableLock> provisionalLocks, ShardCall.Replanner write) {
+        try {
+            ShardPlan plan = write.replan(catalog);
+            return findConflict(catalog, lock -> lock.blocksWrite(plan.tableId(), plan.isDelete()));
+        } catch (SqlException e) {
+            return CommittedSchema.findCause(e, catalog, provisionalLocks, write::replan);
+        }
     }
 
     /** Returns the lock that keeps other sessions from invalidating the plans on {@code tableIds}. */
@@ -95,47 +112,22 @@ public final class TableLocks {
                 .map(Table::id)
                 .distinct()
                 .toList();
-        return createLockChange(List.of(), pinnedIds, List.of(), List.of());
-    }
-
-    private CatalogChange createLockChange(
-            List<Integer> tableIds,
-            List<Integer> pinnedIds,
-            List<String> reservedNames,
-            List<Integer> cascadingTableIds) {
         needsRelease = true;
-        return new CatalogChange.LockTables(createLock(tableIds, pinnedIds, reservedNames, cascadingTableIds));
-    }
-
-    @Nullable
-    UUID ownerId() {
-        return ownerId;
+        return new CatalogChange.LockTables(createLock(pinnedIds));
     }
 
     Stream<LockId> streamHeldLocks() {
         return Stream.ofNullable(ownerId).map(LockId.Tables::new);
     }
 
-    TableLock createLock(
-            List<Integer> tableIds,
-            List<Integer> pinnedIds,
-            List<String> reservedNames,
-            List<Integer> cascadingTableIds) {
+    TableLock createLock(List<Integer> pinnedIds) {
         Lane lane = session.lane();
         if (ownerId == null) {
             ownerId = new UUID(
                     lane.loop().random().nextLong(), lane.loop().random().nextLong());
         }
-        int nodeId = lane.runtime().nodeId();
-        return new TableLock(
-                ownerId,
-                nodeId,
-                lane.cluster().incarnation(),
-                tableIds,
-                null,
-                pinnedIds,
-                reservedNames,
-                cascadingTableIds);
+        return TableLock.createPin(
+                ownerId, lane.runtime().nodeId(), lane.cluster().incarnation(), pinnedIds);
     }
 
     /** Releases the locks once a cut covers the session's rows: a backup takes a cut without locks for complete. Never fails. */

@@ -73,9 +73,11 @@ public final class Transaction implements TransactionContext {
 
     /** Returns the schema that statements are bound against. */
     public Catalog getCatalog() {
-        if (session.schema().hasUnpublishedChanges()) {
-            return session.schema().getChanges().getLocalCatalog();
-        }
+        return session.schema().applyPrivateChanges(getPublishedCatalog());
+    }
+
+    /** Returns the cluster's catalog, at the transaction's cut if it holds one. */
+    public Catalog getPublishedCatalog() {
         Snapshot snapshot = isolation.getHeldSnapshot();
         return snapshot == null ? session.lane().cluster().metadata().catalog() : snapshot.catalog();
     }
@@ -89,6 +91,7 @@ public final class Transaction implements TransactionContext {
      * Calls {@link RowParticipant#enqueue}, if the isolation level and the atomicity allow a lock on {@code shardKey}.
      */
     public void enqueue(ByteKey shardKey, @Nullable ShardCall call) {
+        session.coordinator().detachRowsBefore(shardKey);
         RowParticipant rows = session.coordinator().rows();
         if (rows.isAdditionalKey(shardKey)) {
             isolation.checkSecondKey();
@@ -108,9 +111,9 @@ public final class Transaction implements TransactionContext {
 
     public void createSavepoint(String name, Runnable closeLaterPortals) {
         SessionParameters.State parameters = session.parameters().state();
-        int schemaChangeCount = session.schema().countChanges();
+        Runnable restoreSchema = session.schema().createSavepoint();
         session.coordinator().createSavepoint(name, () -> {
-            session.schema().rollBackTo(schemaChangeCount);
+            restoreSchema.run();
             session.parameters().update(parameters);
             closeLaterPortals.run();
         });

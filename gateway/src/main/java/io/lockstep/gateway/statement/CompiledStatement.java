@@ -18,7 +18,6 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableLock;
-import io.lockstep.sql.catalog.UndoValidator;
 import io.lockstep.sql.plan.BoundStatement;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.CopyOptions;
@@ -168,13 +167,21 @@ final class CompiledStatement {
         return listAccessPlans(catalog).stream().allMatch(plan -> scansSameRelationsIn(other, plan));
     }
 
-    /** Returns whether the statement writes a table of {@code lock}, or reads one that its owner is still filling. */
+    /** Returns whether the statement writes a table of {@code lock}, or could read what its owner has not committed. */
     boolean conflictsWith(TableLock lock) {
+        if (!accessesRows()) {
+            return false;
+        }
         WritePlan writePlan = findWritePlan();
-        List<Integer> unreadableIds = lock.listRefilledTableIds(catalog);
-        return (writePlan != null && lock.blocksWrite(writePlan.tableId(), writePlan instanceof WritePlan.Delete))
-                || listAccessPlans(catalog).stream()
-                        .anyMatch(plan -> UndoValidator.scansAny(catalog, plan, unreadableIds));
+        return (writePlan != null && lock.blocksWrite(catalog, writePlan))
+                || listAccessPlans(catalog).stream().anyMatch(plan -> lock.blocksRead(catalog, plan));
+    }
+
+    /** Requires {@link #accessesRows}. */
+    boolean readsViews() {
+        return listAccessPlans(catalog).stream()
+                .flatMap(plan -> Plans.getScans(plan).stream())
+                .anyMatch(Plan.ViewScan.class::isInstance);
     }
 
     @Nullable

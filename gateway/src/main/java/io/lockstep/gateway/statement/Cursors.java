@@ -15,7 +15,6 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.TableLock;
-import io.lockstep.sql.catalog.UndoValidator;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.plan.Command;
@@ -109,13 +108,11 @@ final class Cursors {
     static LoopFuture<Void> subscribe(Session session, Portal portal, Catalog catalog, Command.Subscribe command) {
         session.coordinator().checkOutsideBlock("SUBSCRIBE");
         TableLocks tableLocks = session.schema().tableLocks();
-        TableLock refill = tableLocks.findConflict(
-                catalog,
-                lock -> UndoValidator.dependsOn(catalog, command.relationId(), lock.listRefilledTableIds(catalog)));
-        if (refill != null) {
+        TableLock conflict = tableLocks.findConflict(catalog, lock -> lock.blocksFeed(catalog, command.relationId()));
+        if (conflict != null) {
             // The statement is bound again, because a rollback may give the name back to another relation.
             return tableLocks
-                    .awaitRelease(refill)
+                    .awaitRelease(conflict)
                     .thenCompose(_ -> LoopFuture.failedFuture(new SqlException(ShardResult.STALE_PLAN)));
         }
         return session.token().awaitCoverage(session.settings().readsLatest()).thenCompose(_ -> {

@@ -3,8 +3,10 @@ package io.lockstep.gateway.statement;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.query.SystemViews;
+import io.lockstep.gateway.session.CommittedSchema;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
+import io.lockstep.gateway.session.Transaction;
 import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.memory.MemoryReservation;
@@ -13,10 +15,14 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.analyzer.Analyzer;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.TableLock;
+import io.lockstep.sql.catalog.UndoValidator;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.parser.SqlParser;
 import io.lockstep.sql.parser.SqlText;
 import io.lockstep.sql.plan.BoundStatement;
+import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.syntax.Statement;
 import io.lockstep.sql.system.SystemCatalog;
 import io.lockstep.sql.type.SqlType;
@@ -37,7 +43,13 @@ public final class ParsedStatement {
     private @Nullable MemoryReservation memory;
     private @Nullable CompiledStatement compiled;
 
-    private record Compilation(CompiledStatement statement, long sizeBytes) {}
+    /** The outcome of binding. */
+    private sealed interface Attempt {}
+
+    private record Compilation(CompiledStatement statement, long sizeBytes) implements Attempt {}
+
+    /** The outcome would depend on the uncommitted changes of another transaction, which holds {@code lock}. */
+    private record Conflict(TableLock lock) implements Attempt {}
 
     /** Parses {@code sql}, which holds at most one statement. It may run off the loop. */
     ParsedStatement(String sql, List<SqlType> declaredTypes) {
@@ -89,6 +101,7 @@ public final class ParsedStatement {
         return compiled != null
                         && isShareable(session)
                         && compiled.isValidFor(catalog, session.settings().timeZone())
+                        && (catalog.tableLocks().isEmpty() || findConflict(session, compiled) == null)
                 ? compiled
                 : null;
     }
@@ -98,7 +111,10 @@ public final class ParsedStatement {
         return statement.equals(compiled);
     }
 
-    /** Binds this statement to {@code catalog} and the session's time zone. */
+    /**
+     * Binds this statement to {@code catalog} and the session's time zone. If it meets the uncommitted DDL of another
+     * transaction, it waits for the end of that, and binds to a newer catalog.
+     */
     LoopFuture<CompiledStatement> compile(Session session, Catalog catalog) {
         CompiledStatement cached = findCompiled(session, catalog);
         if (cached != null) {
@@ -107,22 +123,97 @@ public final class ParsedStatement {
         ZoneId timeZone = session.settings().timeZone();
         long timestamp = session.coordinator().getTimestamp();
         boolean isShared = isShareable(session);
-        BindingContext context = new BindingContext(catalog, timeZone, timestamp);
-        return SessionWork.compute(session, () -> {
-                    var statement = new CompiledStatement(
-                            catalog,
-                            timeZone,
-                            bind(context),
-                            newer -> bind(new BindingContext(newer, timeZone, timestamp)));
-                    return new Compilation(statement, WorkMeter.getCurrent().getAllocatedBytes());
-                })
-                .thenApply(result -> {
-                    planBytes = result.sizeBytes();
-                    if (isShared && !context.hasReadClock && !result.statement().needsCompleteCatalog()) {
-                        compiled = result.statement();
-                    }
-                    return result.statement();
-                });
+        boolean isPrivate = !isShared && !catalog.equals(session.transaction().getPublishedCatalog());
+        List<TableLock> locks = session.coordinator().isFailed()
+                ? List.of()
+                : session.schema().tableLocks().listOtherProvisionalLocks(catalog);
+        BindingContext context = new BindingContext(catalog, locks, timeZone, timestamp);
+        return SessionWork.compute(session, () -> tryCompile(context)).thenCompose(attempt -> switch (attempt) {
+            case Conflict(TableLock lock) -> compileAfterRelease(session, lock, isPrivate);
+            case Compilation(CompiledStatement statement, long sizeBytes) -> {
+                planBytes = sizeBytes;
+                boolean dependsOnSession = context.hasReadClock
+                        || (context.hasReadCatalog && !catalog.tableLocks().isEmpty());
+                if (isShared && !dependsOnSession && !statement.needsCompleteCatalog()) {
+                    compiled = statement;
+                }
+                // A statement of a private catalog is bound to the published one before it accesses rows.
+                TableLock conflict = locks.isEmpty() || isPrivate ? null : findConflict(session, statement);
+                yield conflict == null
+                        ? LoopFuture.completedFuture(statement)
+                        : compileAfterRelease(session, conflict, false);
+            }
+        });
+    }
+
+    private LoopFuture<CompiledStatement> compileAfterRelease(Session session, TableLock lock, boolean isPrivate) {
+        return session.schema().tableLocks().awaitRelease(lock).thenCompose(_ -> {
+            if (isPrivate) {
+                throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the schema was changed concurrently");
+            }
+            Transaction transaction = session.transaction();
+            return compile(
+                    session, isShareable(session) ? transaction.getCatalog() : transaction.getPublishedCatalog());
+        });
+    }
+
+    private static @Nullable TableLock findConflict(Session session, CompiledStatement statement) {
+        return session.schema()
+                .tableLocks()
+                .findConflict(statement.catalog(), lock -> lock.undo() != null && statement.conflictsWith(lock));
+    }
+
+    /** It may run off the loop. */
+    private Attempt tryCompile(BindingContext context) {
+        Catalog catalog = context.catalog;
+        try {
+            BoundStatement bound = bind(context);
+            TableLock conflict = bound.command() instanceof Command.Ddl ddl ? findDdlConflict(context, ddl) : null;
+            conflict = conflict == null ? context.findCommittingLock() : conflict;
+            if (conflict != null) {
+                return new Conflict(conflict);
+            }
+            ZoneId timeZone = context.timeZone;
+            long timestamp = context.timestamp;
+            var statement = new CompiledStatement(
+                    catalog, timeZone, bound, newer -> bind(new BindingContext(newer, List.of(), timeZone, timestamp)));
+            return new Compilation(statement, WorkMeter.getCurrent().getAllocatedBytes());
+        } catch (SqlException e) {
+            TableLock committing = context.findCommittingLock();
+            return new Conflict(
+                    committing != null
+                            ? committing
+                            : CommittedSchema.findCause(e, catalog, context.locks, committed -> {
+                                if (bind(context.withCatalog(committed)).command() instanceof Command.Ddl ddl
+                                        && ddl.change() != null) {
+                                    var _ = committed.apply(ddl.change());
+                                }
+                            }));
+        }
+    }
+
+    /** Returns a lock that protects what {@code ddl} changes, or whose rollback would change what IF [NOT] EXISTS has found. */
+    private @Nullable TableLock findDdlConflict(BindingContext context, Command.Ddl ddl) {
+        Catalog catalog = context.catalog;
+        for (TableLock lock : context.locks) {
+            CatalogChange change = ddl.change();
+            if ((change != null && UndoValidator.conflictsWith(lock, catalog, catalog.apply(change)))
+                    || (!ddl.notices().isEmpty()
+                            && !hasNotices(
+                                    context.withCatalog(catalog.revertProvisional(List.of(lock))), ddl.notices()))) {
+                return lock;
+            }
+        }
+        return null;
+    }
+
+    private boolean hasNotices(BindingContext context, List<String> notices) {
+        try {
+            return bind(context).command() instanceof Command.Ddl ddl
+                    && ddl.notices().equals(notices);
+        } catch (SqlException _) {
+            return false;
+        }
     }
 
     /** The versions of a transaction's private catalogs are not unique. */
@@ -139,14 +230,33 @@ public final class ParsedStatement {
     /** Evaluates literals. It knows no session, since other sessions reuse the result. */
     private static final class BindingContext implements EvaluationContext {
         final Catalog catalog;
+
+        /** The locks of other transactions, whose changes the catalog functions do not show. */
+        final List<TableLock> locks;
+
         final ZoneId timeZone;
         final long timestamp;
         boolean hasReadClock;
+        boolean hasReadCatalog;
 
-        BindingContext(Catalog catalog, ZoneId timeZone, long timestamp) {
+        BindingContext(Catalog catalog, List<TableLock> locks, ZoneId timeZone, long timestamp) {
             this.catalog = catalog;
+            this.locks = locks;
             this.timeZone = timeZone;
             this.timestamp = timestamp;
+        }
+
+        BindingContext withCatalog(Catalog other) {
+            return new BindingContext(other, locks, timeZone, timestamp);
+        }
+
+        /** Returns a lock whose changes a catalog function has hidden, although they may have committed. */
+        @Nullable
+        TableLock findCommittingLock() {
+            return locks.stream()
+                    .filter(lock -> hasReadCatalog && lock.commitPoint() != null)
+                    .findFirst()
+                    .orElse(null);
         }
 
         @Override
@@ -162,9 +272,11 @@ public final class ParsedStatement {
 
         @Override
         public @Nullable Object callSessionFunction(String name, Object[] arguments) {
-            return SystemCatalog.hasFunction(name)
-                    ? new SystemCatalog(catalog).callFunction(name, arguments)
-                    : EvaluationContext.super.callSessionFunction(name, arguments);
+            if (!SystemCatalog.hasFunction(name)) {
+                return EvaluationContext.super.callSessionFunction(name, arguments);
+            }
+            hasReadCatalog = true;
+            return new SystemCatalog(catalog.revertProvisional(locks)).callFunction(name, arguments);
         }
     }
 }

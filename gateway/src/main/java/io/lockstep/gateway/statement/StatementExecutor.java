@@ -8,6 +8,7 @@ import io.lockstep.gateway.session.SchemaChanges;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.session.Transaction;
+import io.lockstep.gateway.transaction.TransactionCoordinator;
 import io.lockstep.gateway.transaction.WriteOutcome;
 import io.lockstep.gateway.write.CopyIn;
 import io.lockstep.pgwire.BackendMessages;
@@ -172,6 +173,12 @@ public final class StatementExecutor {
 
     private LoopFuture<Void> startCompiled(CompiledStatement statement, Portal portal, long rowLimit) {
         session.checkAccess(statement.requiredPrivilege(), statement.bound().tag());
+        if (session.schema().isActive() && !session.coordinator().isInBlock()) {
+            LoopFuture<Void> earlyCommit = commitEarlierPartOfScript(statement);
+            if (earlyCommit != null) {
+                return earlyCommit.thenCompose(_ -> bindToCatalog(portal, rowLimit));
+            }
+        }
         if (!session.schema().hasUnpublishedChanges() || !statement.accessesRows()) {
             return runWithRetry(statement, portal, rowLimit);
         }
@@ -184,6 +191,23 @@ public final class StatementExecutor {
                         .recompile(session, published)
                         .thenCompose(rebound -> runWithRetry(rebound, portal, rowLimit))
                 : changes.publishEarly().thenCompose(_ -> bindToCatalog(portal, rowLimit));
+    }
+
+    /** Commits what {@code statement} cannot share a transaction with, after DDL outside a block. Returns null if there is nothing. */
+    private @Nullable LoopFuture<Void> commitEarlierPartOfScript(CompiledStatement statement) {
+        TransactionCoordinator coordinator = session.coordinator();
+        Command command = statement.command();
+        if (command instanceof Command.Subscribe || command instanceof Command.AlterSystem) {
+            return flushWrites().thenCompose(_ -> coordinator.commitSchemaEarly());
+        }
+        // Views and the foreign keys of other shard key values see only committed rows.
+        boolean needsCommittedRows = command instanceof SessionCommand.Begin
+                ? coordinator.rows().isDetachable()
+                : coordinator.hasRowsBeforeDdl()
+                        && statement.accessesRows()
+                        && (statement.readsViews()
+                                || (session.settings().isPerKey() && statement.findWritePlan() != null));
+        return needsCommittedRows ? flushWrites().thenCompose(_ -> coordinator.commitWritesEarly()) : null;
     }
 
     private LoopFuture<Void> runWithRetry(CompiledStatement statement, Portal portal, long rowLimit) {
@@ -224,7 +248,7 @@ public final class StatementExecutor {
         session.schema().provisionalChanges().checkInEffect(statement.catalog());
         WritePlan write = statement.findWritePlan();
         if (write != null) {
-            session.schema().provisionalChanges().recordWrite(statement.catalog(), write);
+            session.schema().provisionalChanges().recordWrite(transaction.getPublishedCatalog(), write);
         }
         return session.schema().tableLocks().findConflict(statement.catalog(), statement::conflictsWith);
     }

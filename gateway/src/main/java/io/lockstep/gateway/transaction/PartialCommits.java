@@ -25,7 +25,7 @@ public final class PartialCommits {
     }
 
     /** Runs {@code step}, whose failure then states that {@code committedPart} stays committed. */
-    static LoopFuture<Void> runAfter(String committedPart, Supplier<LoopFuture<Void>> step) {
+    public static LoopFuture<Void> runAfter(String committedPart, Supplier<LoopFuture<Void>> step) {
         return Futures.call(step).exceptionally(failure -> {
             throw new SqlException(describe(Futures.toSqlError(failure), committedPart));
         });

@@ -12,7 +12,6 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -50,10 +49,6 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
 
     boolean isRunning() {
         return !outcome.isDone();
-    }
-
-    boolean hasUnknownOutcome() {
-        return failure != null && failure.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
     }
 
     void clearFailure() {

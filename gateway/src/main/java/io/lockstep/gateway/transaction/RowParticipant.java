@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,10 @@ public final class RowParticipant implements Participant {
     private long totalBytes;
     private boolean isPrepared;
     private boolean locksInKeyOrder;
+    private boolean isDetachable;
+
+    /** Commits the participant that this one has succeeded. It precedes the first {@link #flush}. */
+    private @Nullable Supplier<LoopFuture<Void>> precedingCommit;
 
     RowParticipant(TransactionContext context, ShardClient shards, WritePacer pacer) {
         this.context = context;
@@ -87,9 +92,9 @@ public final class RowParticipant implements Participant {
         return keys.isEmpty() ? Set.of() : getKeysByValue().keySet();
     }
 
-    /** Returns whether the transaction has a key, but not {@code shardKey}. */
+    /** Returns whether {@code shardKey} would have to commit together with another key. */
     public boolean isAdditionalKey(ByteKey shardKey) {
-        return isActive() && !keys.isEmpty() && findKey(shardKey) == null;
+        return isActive() && !isDetachable && !keys.isEmpty() && findKey(shardKey) == null;
     }
 
     public boolean hasWrites() {
@@ -142,6 +147,7 @@ public final class RowParticipant implements Participant {
             call.setQueuePosition(additionCount);
             key.queuedCalls.add(call);
             key.hasWrites |= call.isWrite();
+            isDetachable &= !call.isWrite();
             usedTableIds.add(call.plan().tableId());
             unsentCallCount++;
             long callBytes = call.countPackedBytes();
@@ -189,6 +195,11 @@ public final class RowParticipant implements Participant {
 
     /** Takes the missing locks and runs the queued statements, without committing. */
     public LoopFuture<Void> flush() {
+        Supplier<LoopFuture<Void>> preceding = precedingCommit;
+        if (preceding != null) {
+            precedingCommit = null;
+            return preceding.get().thenCompose(_ -> flush());
+        }
         return isActive()
                 ? runStatements(keys.stream()
                         .filter(key -> key.phase == Phase.UNLOCKED || !key.queuedCalls.isEmpty())
@@ -240,6 +251,22 @@ public final class RowParticipant implements Participant {
         return LoopFuture.DONE;
     }
 
+    /** Until the next write, lets these keys commit on their own when the transaction needs another one. */
+    void allowDetaching() {
+        isDetachable = true;
+    }
+
+    public boolean isDetachable() {
+        return isDetachable;
+    }
+
+    /** Returns the participant for the later keys, which sends nothing before {@code commit} has committed these. */
+    RowParticipant createSuccessor(Supplier<LoopFuture<Void>> commit) {
+        RowParticipant successor = new RowParticipant(context, shards, pacer);
+        successor.precedingCommit = commit;
+        return successor;
+    }
+
     /** Returns whether there are several keys, and the transaction has not locked any of them. */
     boolean canLockInKeyOrder() {
         return keys.size() > 1 && keys.getFirst().phase == Phase.UNLOCKED;
@@ -261,10 +288,6 @@ public final class RowParticipant implements Participant {
         return keys.stream().flatMap(key -> key.queuedCalls.stream()).anyMatch(ShardCall::isWrite);
     }
 
-    boolean mayHaveCommitted() {
-        return round.hasUnknownOutcome() || keys.stream().anyMatch(key -> key.phase == Phase.COMMITTED);
-    }
-
     /** Returns whether a key is only locked, as by FOR UPDATE. */
     boolean hasKeyWithoutWrites() {
         return keys.stream().anyMatch(key -> !key.hasWrites);
@@ -276,6 +299,7 @@ public final class RowParticipant implements Participant {
                 keys.stream().filter(key -> key.hasWrites).toList();
         return prepare().thenCompose(_ -> commitPrepared(written)).thenApply(_ -> {
             isPrepared = false;
+            isDetachable = false;
             totalBytes = 0;
             removeKeys(key -> key.hasWrites);
             return !written.isEmpty();
@@ -331,6 +355,8 @@ public final class RowParticipant implements Participant {
         totalBytes = 0;
         isPrepared = false;
         locksInKeyOrder = false;
+        isDetachable = false;
+        precedingCommit = null;
         return this;
     }
 

@@ -1,13 +1,31 @@
 package io.lockstep.gateway.transaction;
 
-/** The DDL of a transaction. {@link #prepare} publishes it in a form that {@link #abort} can undo. */
+import io.lockstep.protocol.shard.ShardTransaction;
+import io.lockstep.runtime.async.LoopFuture;
+
+/**
+ * The DDL of a transaction. {@link #prepare} publishes it in a form that {@link #abort} can undo. It commits with {@link #commit}, or
+ * with the rows after {@link #attachTo}. Once it may have, an abort completes the commit if it has.
+ */
 public interface SchemaParticipant extends Participant {
-    /** Returns whether published changes are reverted unless {@link #commit} succeeds. Otherwise that cannot fail. */
+    /** Returns whether published changes are reverted unless they commit. Otherwise {@link #prepare} has committed them. */
     boolean needsConfirmation();
 
-    /** Returns whether the prepared changes must commit before the transaction's rows. */
+    /** Returns whether the changes can commit in the log entry of the transaction's rows. */
+    boolean canCommitInShard();
+
+    /** Makes the prepared changes commit if and only if {@code transaction}, which is open, does. */
+    LoopFuture<Void> attachTo(ShardTransaction transaction);
+
+    /** Returns whether the prepared changes, which cannot commit in a shard, must commit before the transaction's rows. */
     boolean commitsBeforeRows();
 
-    /** Throws if the transaction's rows must not commit while the schema changes can still be aborted. */
-    void checkEarlyCommitAllowed();
+    /** Lets other sessions use the changes, after they and the rows have committed. Never fails. */
+    LoopFuture<Void> finishCommit();
+
+    /** Returns whether the transaction's rows must not commit while the schema changes can still be aborted. */
+    boolean hasDependentWrites();
+
+    /** Returns whether an abort would restore dropped or truncated rows or columns. */
+    boolean discardsData();
 }

@@ -1,7 +1,9 @@
 package io.lockstep.gateway.transaction;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.lane.WritePacer;
 import io.lockstep.gateway.transaction.TransactionState.Block;
@@ -16,6 +18,9 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.type.DateTimes;
+import io.lockstep.storage.ByteKey;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one session's transactions, one at a time: keeps their state, and decides how and when their participants end.
@@ -28,6 +33,16 @@ public final class TransactionCoordinator {
     private final SavepointStack savepoints;
     private RowParticipant rows;
     private TransactionState state = TransactionState.IDLE;
+
+    /** Whether {@link #rows} has writes from before a DDL statement outside a block. */
+    private boolean hasRowsBeforeDdl;
+
+    /** Whether those writes depend on the provisional schema changes. */
+    private boolean areRowsBeforeDdlDependent;
+
+    /** Those writes, from the use of another shard key value until they have committed. */
+    private @Nullable RowParticipant detachedRows;
+
     private boolean hasCommittedRows;
     private boolean hasCommittedSchema;
 
@@ -74,6 +89,7 @@ public final class TransactionCoordinator {
             context.sendWarning(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
         }
         state = new Block(chooseTimestamp());
+        hasRowsBeforeDdl = false;
     }
 
     /** After a failure, the caller must {@link #abort}. */
@@ -103,31 +119,52 @@ public final class TransactionCoordinator {
      * the other keys stay locked.
      */
     public LoopFuture<Void> commitWritesEarly() {
-        schema.checkEarlyCommitAllowed();
-        savepoints.clear();
-        if (rows.hasKeyWithoutWrites() && context.isPerKey()) {
-            return rows.commitWrittenKeys().thenAccept(hasCommitted -> hasCommittedRows |= hasCommitted);
-        }
-        return rows.isActive() ? commitRows().thenRun(this::recordEarlyRowCommit) : LoopFuture.DONE;
+        return detachedRows == null
+                ? commitEarly(schema.hasDependentWrites())
+                : rows.flush().thenCompose(_ -> commitWritesEarly());
     }
 
-    /** Commits DDL outside a block together with the writes before it, and continues. */
+    /** Outside a block, commits the DDL and the writes so far, and continues. */
     public LoopFuture<Void> commitSchemaEarly() {
-        boolean hasRowChanges = rows.isActive();
+        if (isInBlock() || !schema.isActive()) {
+            return LoopFuture.DONE;
+        }
+        boolean hasRowChanges = rows.hasWrites();
         return commitRowsAndSchema().thenRun(() -> {
             hasCommittedSchema = true;
             hasCommittedRows |= hasRowChanges;
         });
     }
 
+    /**
+     * Records a DDL statement. Outside a block, it divides a script into parts that may use different shard key values. The
+     * writes of one part commit early only if a later one needs that.
+     */
+    public void recordSchemaStatement() {
+        if (!isInBlock() && rows.isActive()) {
+            hasRowsBeforeDdl = true;
+            areRowsBeforeDdlDependent = schema.hasDependentWrites();
+            rows.allowDetaching();
+        }
+    }
+
+    /** Returns whether the transaction has uncommitted writes from an earlier part of its script. */
+    public boolean hasRowsBeforeDdl() {
+        return hasRowsBeforeDdl;
+    }
+
+    /** If only an earlier part of the script has keys, and not {@code shardKey}, makes it commit before the next request. */
+    public void detachRowsBefore(ByteKey shardKey) {
+        if (rows.isDetachable() && !rows.getLockedKeys().contains(shardKey)) {
+            detachedRows = rows;
+            hasRowsBeforeDdl = false;
+            rows = rows.createSuccessor(this::commitDetachedRows);
+        }
+    }
+
     /** Records that rows were committed ahead of this transaction, so that a rollback warns about them. */
     public void recordEarlyRowCommit() {
         hasCommittedRows = true;
-    }
-
-    /** Like {@link #recordEarlyRowCommit}, for DDL. */
-    public void recordEarlySchemaCommit() {
-        hasCommittedSchema = true;
     }
 
     /** Returns {@code error}, extended by what this transaction has committed despite it. */
@@ -139,6 +176,9 @@ public final class TransactionCoordinator {
     public LoopFuture<Void> rollBack() {
         checkState(!(state instanceof Committing), "cannot roll back in state %s", state);
         warnAboutEarlyCommits();
+        if (detachedRows != null) {
+            var _ = detachedRows.abort();
+        }
         return rows.abort().thenCompose(_ -> schema.abort()).thenCompose(_ -> finishTransaction(false));
     }
 
@@ -203,33 +243,62 @@ public final class TransactionCoordinator {
                 : rows.commit();
         return outcome.thenCompose(_ -> {
             rows = rows.recycle();
+            hasRowsBeforeDdl = false;
             commitMeter.finish(loop, startNanos);
             return context.isPerKey() ? context.awaitVisibility() : LoopFuture.DONE;
         });
     }
 
-    /**
-     * Runs the statements and publishes the schema changes, all of which a rollback can undo, and then commits both.
-     */
-    private LoopFuture<Void> commitRowsAndSchema() {
-        return rows.flush().thenCompose(_ -> schema.prepare()).thenCompose(_ -> {
-            if (!schema.needsConfirmation()) {
-                return rows.isActive() ? commitRowsUnderPublishedSchema() : LoopFuture.DONE;
+    /** {@code isDependent} means that the writes would be invalid after a rollback of the schema changes. */
+    private LoopFuture<Void> commitEarly(boolean isDependent) {
+        if (isDependent) {
+            if (isInBlock() || schema.discardsData()) {
+                throw new SqlException(
+                                SqlState.ACTIVE_SQL_TRANSACTION,
+                                "this statement commits rows early, but they depend on a schema change that can still be rolled back")
+                        .withHint("Run COMMIT after the schema change.");
             }
-            // Neither part can be undone, so everything that could fail the second one is checked before the first.
-            return rows.isActive()
-                    ? rows.prepare().thenCompose(_ -> context.cancellation().runUninterruptibly(this::commitInTwoParts))
-                    : context.cancellation().runUninterruptibly(schema::commit);
+            return commitSchemaEarly();
+        }
+        savepoints.clear();
+        hasRowsBeforeDdl = false;
+        if (rows.hasKeyWithoutWrites() && context.isPerKey()) {
+            return rows.commitWrittenKeys().thenAccept(hasCommitted -> hasCommittedRows |= hasCommitted);
+        }
+        return rows.isActive() ? commitRows().thenRun(this::recordEarlyRowCommit) : LoopFuture.DONE;
+    }
+
+    /** For its duration, the detached rows are the transaction's rows again. */
+    private LoopFuture<Void> commitDetachedRows() {
+        RowParticipant successor = rows;
+        rows = requireNonNull(detachedRows);
+        return Futures.call(() -> commitEarly(areRowsBeforeDdlDependent)).whenComplete((_, failure) -> {
+            rows = successor;
+            detachedRows = failure == null ? null : detachedRows;
         });
     }
 
-    /** The schema changes stay if any rows may have been committed under them. */
-    private LoopFuture<Void> commitRowsUnderPublishedSchema() {
-        LoopFuture<Void> outcome = commitRows();
-        return outcome.handleCompose((_, failure) ->
-                failure == null || rows.mayHaveCommitted() ? schema.commit().thenCompose(_ -> outcome) : outcome);
+    /** Runs the statements and publishes the schema changes, all of which a rollback can undo, and then commits both. */
+    private LoopFuture<Void> commitRowsAndSchema() {
+        return rows.flush().thenCompose(_ -> schema.prepare()).thenCompose(_ -> {
+            if (!schema.needsConfirmation() || !rows.hasWrites()) {
+                return (rows.isActive() ? commitRows() : LoopFuture.DONE)
+                        .thenCompose(
+                                _ -> schema.needsConfirmation() ? runCommit(schema::commit) : schema.finishCommit());
+            }
+            return rows.prepare()
+                    .thenCompose(_ -> schema.canCommitInShard()
+                            ? rows.forEachShardTransaction(schema::attachTo)
+                                    .thenCompose(_ -> runCommit(this::commitRows))
+                            : runCommit(this::commitInTwoParts));
+        });
     }
 
+    private LoopFuture<Void> runCommit(Supplier<LoopFuture<Void>> commit) {
+        return context.cancellation().runUninterruptibly(() -> commit.get().thenCompose(_ -> schema.finishCommit()));
+    }
+
+    /** Neither part can be undone, so everything that could fail the second one has been checked. */
     private LoopFuture<Void> commitInTwoParts() {
         return schema.commitsBeforeRows()
                 ? schema.commit()
@@ -242,8 +311,7 @@ public final class TransactionCoordinator {
         if (hasCommittedSchema) {
             context.sendWarning(
                     SqlState.WARNING,
-                    (schema.needsConfirmation() ? "up to the first DROP TABLE, DROP COLUMN or TRUNCATE, " : "")
-                            + "the preceding schema changes stay committed, because they ran outside a transaction block");
+                    "schema changes of this transaction stay committed, because a later statement needed them committed");
         }
         if (hasCommittedRows) {
             context.sendWarning(
@@ -261,6 +329,8 @@ public final class TransactionCoordinator {
         if (rows.isActive()) {
             rows = rows.recycle();
         }
+        hasRowsBeforeDdl = false;
+        detachedRows = null;
         hasCommittedRows = false;
         hasCommittedSchema = false;
         return context.finishTransaction(isCommitted);

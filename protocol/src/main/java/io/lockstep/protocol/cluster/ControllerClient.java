@@ -76,37 +76,6 @@ public final class ControllerClient {
         return changeCatalog(change, base, ChangePreconditions.NONE);
     }
 
-    /**
-     * Like {@link #changeCatalog}, for constraints that the existing rows have yet to be checked against. The controller
-     * reverts the change if this node restarts or is down for 30 seconds before {@link #confirmChange}.
-     *
-     * @param changeId a new result of {@link #createRequestId}
-     */
-    public Build changeCatalogTentatively(
-            UUID changeId, CatalogChange change, @Nullable Catalog base, ChangePreconditions preconditions) {
-        return startBuild(
-                changeId,
-                new ControllerCommand.ChangeCatalogTentatively(
-                        change, base == null ? null : base.nextId(), preconditions));
-    }
-
-    /** Makes a tentative change permanent. Fails with 08007 if the controller has already reverted it. */
-    public LoopFuture<Void> confirmChange(UUID changeId) {
-        return executeWithoutResult(new ControllerCommand.ConfirmChange(changeId));
-    }
-
-    /**
-     * Cancels or reverts a tentative change, unless it is confirmed. Fails with 55000 if only its constraints could be
-     * removed. After a failure with 08007, it retries in the background.
-     */
-    public LoopFuture<Long> revertChange(UUID changeId) {
-        return execute(new ControllerCommand.RevertChange(changeId)).whenComplete((_, failure) -> {
-            if (isOutcomeUnknown(failure)) {
-                var _ = revertChange(changeId);
-            }
-        });
-    }
-
     /** Rebuilds every dataflow of a view or table online. Completes and cancels like {@link #changeCatalog}. */
     public Build rebuild(int relationId) {
         return startBuild(createRequestId(), new ControllerCommand.Rebuild(relationId));
@@ -237,7 +206,8 @@ public final class ControllerClient {
         return new UUID(clientId, ++requestCount);
     }
 
-    private Build startBuild(UUID requestId, ControllerCommand command) {
+    /** Sends {@code command} under {@code requestId}, which is a new result of {@link #createRequestId}. */
+    public Build startBuild(UUID requestId, ControllerCommand command) {
         LoopFuture<Long> effectiveCut = send(createRequest(requestId, command));
         return new Build(effectiveCut, () -> {
             if (!effectiveCut.isDone()) {

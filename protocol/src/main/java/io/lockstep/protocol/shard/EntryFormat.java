@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.ByteSlice;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * catalog version  0x01, version (varint)
  * transaction      0x02, request record (length-prefixed; read only by the shard), change*
+ * with DDL         0x03, lock owner id (16) and request record (length-prefixed together), change*
  * change           flags, storage id (varint), key, [before image], [after image] (each length-prefixed)
  * </pre>
  *
@@ -26,6 +28,8 @@ public final class EntryFormat {
 
     private static final byte CATALOG_VERSION = 1;
     private static final byte TRANSACTION = 2;
+    private static final byte SCHEMA_TRANSACTION = 3;
+    private static final int OWNER_ID_BYTES = 2 * Long.BYTES;
 
     private EntryFormat() {}
 
@@ -48,25 +52,50 @@ public final class EntryFormat {
         if (length == 0 || array[offset] == CATALOG_VERSION) {
             return false;
         }
-        checkState(array[offset] == TRANSACTION, "unknown log entry kind %s", array[offset]);
+        checkState(
+                array[offset] == TRANSACTION || array[offset] == SCHEMA_TRANSACTION,
+                "unknown log entry kind %s",
+                array[offset]);
         return true;
     }
 
-    public static void writeTransactionHeader(ByteWriter output, ByteWriter requestRecord) {
-        output.writeByte(TRANSACTION);
-        output.writeLengthPrefixed(requestRecord.array(), 0, requestRecord.size());
+    /** {@code schemaOwnerId} names the provisional schema changes that the entry commits too, if there are any. */
+    public static void writeTransactionHeader(
+            ByteWriter output, ByteWriter requestRecord, @Nullable UUID schemaOwnerId) {
+        output.writeByte(schemaOwnerId == null ? TRANSACTION : SCHEMA_TRANSACTION);
+        output.writeVarInt(computeRecordBytes(requestRecord, schemaOwnerId));
+        if (schemaOwnerId != null) {
+            output.writeLong(schemaOwnerId.getMostSignificantBits());
+            output.writeLong(schemaOwnerId.getLeastSignificantBits());
+        }
+        output.writeBytes(requestRecord.array(), 0, requestRecord.size());
     }
 
     /** Returns how much {@link #writeTransactionHeader} writes. */
-    public static int computeHeaderBytes(ByteWriter requestRecord) {
-        return 1 + computeFieldBytes(requestRecord.size());
+    public static int computeHeaderBytes(ByteWriter requestRecord, @Nullable UUID schemaOwnerId) {
+        return 1 + computeFieldBytes(computeRecordBytes(requestRecord, schemaOwnerId));
     }
 
     /** Returns {@code target} wrapped around the request record of a transaction's payload. */
     public static ByteSlice getRequestRecord(byte[] array, int offset, int length, ByteSlice target) {
         ByteReader input = new ByteReader(array, offset + 1, length - 1);
         int recordLength = input.readVarInt();
-        return target.wrap(array, input.skip(recordLength), recordLength);
+        int skippedBytes = array[offset] == SCHEMA_TRANSACTION ? OWNER_ID_BYTES : 0;
+        return target.wrap(array, input.skip(recordLength) + skippedBytes, recordLength - skippedBytes);
+    }
+
+    /** Returns the owner of the schema changes that a transaction's payload commits, or null if it commits none. */
+    public static @Nullable UUID findSchemaOwnerId(byte[] array, int offset, int length) {
+        if (array[offset] != SCHEMA_TRANSACTION) {
+            return null;
+        }
+        ByteReader input = new ByteReader(array, offset + 1, length - 1);
+        var _ = input.readVarInt();
+        return new UUID(input.readLong(), input.readLong());
+    }
+
+    private static int computeRecordBytes(ByteWriter requestRecord, @Nullable UUID schemaOwnerId) {
+        return requestRecord.size() + (schemaOwnerId == null ? 0 : OWNER_ID_BYTES);
     }
 
     /** Appends a change of a table row or, if {@code isIndexEntry}, of an entry in one of the table's local indexes. */

@@ -40,6 +40,15 @@ public sealed interface Operation {
     record AdoptSchema(long transactionId, long catalogVersion, List<TableReplacement> replacements)
             implements Operation {}
 
+    /** Makes the log entry of an open transaction also commit the provisional schema changes of {@code ownerId}. */
+    record AttachSchemaChanges(long transactionId, UUID ownerId) implements Operation {}
+
+    /**
+     * Sent by the controller. Aborts the transaction to which the changes of {@code ownerId} are attached, unless it has
+     * committed. The result is {@link ShardResult#committed} if it has, and its index then covers the commit.
+     */
+    record ResolveSchemaChanges(UUID ownerId) implements Operation {}
+
     /** The results of {@link ShardPlan#listRelatedTables} for one table. {@code after} is empty if it was dropped. */
     record TableReplacement(List<Table> before, List<Table> after) {}
 

@@ -8,6 +8,7 @@ import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.Operation.Mode;
 import io.lockstep.runtime.async.LoopFuture;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
@@ -82,6 +83,11 @@ public final class ShardTransaction extends PendingRequest.Execute {
     /** See {@link Operation.AdoptSchema}. */
     public LoopFuture<ShardResult> adoptSchema(long catalogVersion, List<Operation.TableReplacement> replacements) {
         return client.call(shardId, new Operation.AdoptSchema(transactionId, catalogVersion, replacements));
+    }
+
+    /** See {@link Operation.AttachSchemaChanges}. */
+    public LoopFuture<ShardResult> attachSchemaChanges(UUID ownerId) {
+        return client.call(shardId, new Operation.AttachSchemaChanges(transactionId, ownerId));
     }
 
     /** Returns the number of statements in effect, which serves as a savepoint. */

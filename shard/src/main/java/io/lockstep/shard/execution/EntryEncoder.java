@@ -7,6 +7,7 @@ import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.shard.change.RowKey;
 import io.lockstep.storage.ByteSlice;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes write sets as log entries, with one net change per key. It reuses its buffers. */
@@ -19,13 +20,13 @@ public final class EntryEncoder {
     private final ByteSlice after = new ByteSlice();
 
     /** Returns the payload, which is valid until the next call. One of {@link LargeArrays#MIN_BYTES} or more fills a new array. */
-    public ByteWriter encode(WriteSet writeSet, ByteWriter requestRecord) {
-        int headerBytes = EntryFormat.computeHeaderBytes(requestRecord);
+    public ByteWriter encode(WriteSet writeSet, ByteWriter requestRecord, @Nullable UUID schemaOwnerId) {
+        int headerBytes = EntryFormat.computeHeaderBytes(requestRecord, schemaOwnerId);
         smallPayload.reset();
         ByteWriter payload = headerBytes + writeSet.sizeBytes() < LargeArrays.MIN_BYTES
                 ? smallPayload
                 : new ByteWriter(headerBytes + writeSet.computeEntryChangeBytes());
-        EntryFormat.writeTransactionHeader(payload, requestRecord);
+        EntryFormat.writeTransactionHeader(payload, requestRecord, schemaOwnerId);
         writeNetChanges(writeSet, payload);
         firstWrite.clear();
         laterWrite.clear();

@@ -69,10 +69,11 @@ final class LeaderLog {
     }
 
     /** Appends a transaction, and returns its index. {@code results} is null if they are too large to keep. */
-    long propose(WriteSet writeSet, RequestRecord request, @Nullable List<StatementResult> results) {
+    long propose(Transaction transaction, RequestRecord request, @Nullable List<StatementResult> results) {
+        WriteSet writeSet = transaction.writeSet;
         services.requestRecord.resetAndTrim();
         request.write(services.requestRecord, results);
-        ByteWriter payload = services.entryEncoder.encode(writeSet, services.requestRecord);
+        ByteWriter payload = services.entryEncoder.encode(writeSet, services.requestRecord, transaction.schemaOwnerId);
         long index = group.propose(payload.array(), 0, payload.size());
         if (writeSet.sizeBytes() >= MIN_LARGE_PROPOSAL_BYTES) {
             services.writeSets.forceReserve(writeSet.estimateHeapBytes());

@@ -23,6 +23,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.storage.ByteSlice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Deduplicates, admits, dispatches and answers the requests for one shard during one period of leadership. */
@@ -200,10 +201,24 @@ public final class ShardLeader {
             case Operation.Execute execute -> transactions.execute(request, execute, plans);
             case Operation.Rollback(long transactionId) -> transactions.rollback(request, transactionId);
             case Operation.AdoptSchema adoption -> transactions.adoptSchema(request, adoption);
+            case Operation.AttachSchemaChanges attachment -> transactions.attachSchemaChanges(request, attachment);
+            case Operation.ResolveSchemaChanges(UUID ownerId) -> resolveSchemaChanges(request, ownerId);
             case Operation.RenewLeases(long[] transactionIds) -> transactions.renewLeases(request, transactionIds);
             case Operation.ReadPosition _ -> confirmAndRespond(request, List.of());
             case Operation.FindRows find -> findRows(request, find);
         }
+    }
+
+    /**
+     * The changes were attached before the controller could ask, and only to a transaction in the memory of one leader. So
+     * once this leader has none, its confirmed log has the final answer.
+     */
+    private void resolveSchemaChanges(ActiveRequest request, UUID ownerId) {
+        transactions.abortSchemaTransaction(ownerId);
+        log.confirm(request, index -> {
+            boolean isCommitted = ownerId.equals(state.lastSchemaOwnerId());
+            respond(request, new ShardResult(state.shardId(), index, isCommitted, List.of(), null));
+        });
     }
 
     private void findRows(ActiveRequest request, Operation.FindRows find) {

@@ -11,6 +11,7 @@ import io.lockstep.shard.execution.WriteSet;
 import io.lockstep.sql.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The locks and the uncommitted changes of one transaction on a leader. */
@@ -30,6 +31,10 @@ final class Transaction {
     /** Set when the {@link TransactionManager} registers it. One that commits within its first task is never registered. */
     @Nullable
     LockClaim claim;
+
+    /** The owner of the provisional schema changes that commit with this transaction. */
+    @Nullable
+    UUID schemaOwnerId;
 
     /** Whether statements have run, so that the client could not simply repeat its request to another leader. */
     boolean isInteractive;

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -122,6 +123,22 @@ final class TransactionManager {
         }
         responder.accept(
                 request, new ShardResult(shardId, 0, false, List.of(), transaction == null ? TRANSACTION_LOST : null));
+    }
+
+    void attachSchemaChanges(ActiveRequest request, Operation.AttachSchemaChanges attachment) {
+        Transaction transaction = findTransaction(request, attachment.transactionId());
+        if (transaction != null) {
+            transaction.schemaOwnerId = attachment.ownerId();
+        }
+        responder.accept(
+                request, new ShardResult(shardId, 0, false, List.of(), transaction == null ? TRANSACTION_LOST : null));
+    }
+
+    /** Aborts the open transaction to which the schema changes of {@code ownerId} are attached, if there is one. */
+    void abortSchemaTransaction(UUID ownerId) {
+        List.copyOf(openTransactions.values()).stream()
+                .filter(transaction -> ownerId.equals(transaction.schemaOwnerId))
+                .forEach(transaction -> abort(transaction, TRANSACTION_LOST));
     }
 
     void rollback(ActiveRequest request, long transactionId) {

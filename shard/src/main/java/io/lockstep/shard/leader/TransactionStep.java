@@ -246,7 +246,7 @@ final class TransactionStep {
         SqlError error = execution.error();
         context.services.recycleExecution(execution);
         boolean commits = operation.mode() == Mode.COMMIT && error == null;
-        if (commits && !transaction.writeSet.isEmpty()) {
+        if (commits && (!transaction.writeSet.isEmpty() || transaction.schemaOwnerId != null)) {
             propose(results);
         } else {
             context.log.confirm(
@@ -287,7 +287,7 @@ final class TransactionStep {
     private void propose(List<StatementResult> results) {
         ShardMessage.Request message = request.message;
         long index = context.log.propose(
-                transaction.writeSet,
+                transaction,
                 new RequestRecord(message.clientId(), message.sequence(), message.lowestPendingSequence()),
                 ActiveRequest.isKeptForRetry(results) ? results : null);
         context.log.awaitCommit(index, () -> {

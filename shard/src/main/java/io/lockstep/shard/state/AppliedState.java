@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,12 @@ public final class AppliedState {
 
     private static final Codec<Header> HEADER_CODEC = Codec.of(Header.class);
 
-    record Header(int formatVersion, LogPosition appliedPosition, long catalogVersion, long forgottenThroughIndex) {}
+    record Header(
+            int formatVersion,
+            LogPosition appliedPosition,
+            long catalogVersion,
+            long forgottenThroughIndex,
+            @Nullable UUID lastSchemaOwnerId) {}
 
     /**
      * The changes up to {@code throughIndex} that the store lacks. Immutable.
@@ -66,6 +72,7 @@ public final class AppliedState {
     private long appliedIndex;
     private long capturedIndex;
     private long catalogVersion;
+    private @Nullable UUID lastSchemaOwnerId;
 
     public AppliedState(int shardId) {
         this(shardId, new RequestHistory(), LogPosition.ZERO, 0);
@@ -94,11 +101,13 @@ public final class AppliedState {
                 shardId,
                 header.formatVersion(),
                 FORMAT_VERSION);
-        return new AppliedState(
+        AppliedState state = new AppliedState(
                 shardId,
                 RequestHistory.load(store, shardId, header.forgottenThroughIndex()),
                 header.appliedPosition(),
                 header.catalogVersion());
+        state.lastSchemaOwnerId = header.lastSchemaOwnerId();
+        return state;
     }
 
     public int shardId() {
@@ -127,6 +136,11 @@ public final class AppliedState {
         return catalogVersion;
     }
 
+    /** Returns the owner of the last provisional schema changes that committed in this shard's log. */
+    public @Nullable UUID lastSchemaOwnerId() {
+        return lastSchemaOwnerId;
+    }
+
     public RequestHistory history() {
         return history;
     }
@@ -148,6 +162,10 @@ public final class AppliedState {
                     appliedIndex,
                     EntryFormat.getRequestRecord(entry.array(), entry.offset(), entry.length(), requestRecord));
             requestRecord.clear();
+            UUID schemaOwnerId = EntryFormat.findSchemaOwnerId(entry.array(), entry.offset(), entry.length());
+            if (schemaOwnerId != null) {
+                lastSchemaOwnerId = schemaOwnerId;
+            }
         } else if (entry.isCommand()) {
             catalogVersion = EntryFormat.decodeCatalogVersion(entry.toPayload());
         }
@@ -164,7 +182,8 @@ public final class AppliedState {
 
     Delta captureDelta() {
         NavigableMap<byte[], byte @Nullable []> metadata = new TreeMap<>(Arrays::compareUnsigned);
-        Header header = new Header(FORMAT_VERSION, appliedPosition(), catalogVersion, history.forgottenThroughIndex());
+        Header header = new Header(
+                FORMAT_VERSION, appliedPosition(), catalogVersion, history.forgottenThroughIndex(), lastSchemaOwnerId);
         metadata.put(StorageKeys.forHeader(shardId), HEADER_CODEC.encode(header));
         history.drainChanges(shardId, metadata);
         unwrittenChanges.sealThrough(appliedIndex);

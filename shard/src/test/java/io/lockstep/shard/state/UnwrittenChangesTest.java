@@ -54,7 +54,7 @@ class UnwrittenChangesTest {
 
     private void addEntry(long index, int value) {
         ByteWriter payload = new ByteWriter();
-        EntryFormat.writeTransactionHeader(payload, new ByteWriter());
+        EntryFormat.writeTransactionHeader(payload, new ByteWriter(), null);
         EntryFormat.writeChange(
                 payload, STORAGE_ID, false, key.getSuffix(), null, new ByteSlice().wrap(Ints.toByteArray(value)));
         changes.addEntry(index, payload.array(), 0, payload.size());

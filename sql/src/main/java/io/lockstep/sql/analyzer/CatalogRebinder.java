@@ -79,7 +79,8 @@ public final class CatalogRebinder {
                                 undo.changedIds(), rebindSubset(stored, undo.originals(), version, viewValidator)),
                         lock.pinnedIds(),
                         lock.reservedNames(),
-                        lock.cascadingTableIds());
+                        lock.cascadingTableIds(),
+                        lock.commitPoint());
     }
 
     private CatalogObject rebindRelation(CatalogObject relation) {

@@ -244,6 +244,16 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
                 .orElse(null);
     }
 
+    /** Returns this version as it would be after a rollback of the provisional changes of {@code locks}. */
+    public Catalog revertProvisional(List<TableLock> locks) {
+        if (locks.isEmpty()) {
+            return this;
+        }
+        CatalogEditor editor = new CatalogEditor(this);
+        locks.forEach(lock -> editor.apply(new CatalogChange.RevertProvisional(lock.ownerId())));
+        return editor.build(version);
+    }
+
     /** Lists the objects of {@code kind} whose data must be kept: the current ones, and those that a rollback restores. */
     public <T> List<T> listRetained(Function<Catalog, Collection<T>> kind) {
         List<T> objects = new ArrayList<>(kind.apply(this));

@@ -53,7 +53,7 @@ public sealed interface CatalogChange {
 
     /**
      * Applies {@code change} and records its undo in the lock of its transaction, which {@code lock} identifies. Unless
-     * {@code isFirst}, that lock must exist. Changes of users are not undone.
+     * {@code isFirst}, that lock must exist. Changes of users are not undone, so they belong in the commit point.
      */
     record Provisional(TableLock lock, boolean isFirst, CatalogChange change) implements CatalogChange {
         public static final SqlError REVERTED = new SqlError(
@@ -61,13 +61,21 @@ public sealed interface CatalogChange {
                 "the transaction's schema changes cannot commit, because one of them failed or this node was unreachable");
     }
 
+    /**
+     * Sets the commit point of the provisional changes of {@code ownerId}. From then on, the controller accepts no
+     * {@link RevertProvisional} of them without having asked that point.
+     *
+     * @param commitPoint null once the controller knows that the transaction can no longer commit
+     */
+    record PrepareProvisional(UUID ownerId, TableLock.@Nullable CommitPoint commitPoint) implements CatalogChange {}
+
     /** Makes the provisional changes of {@code ownerId} permanent. Fails if they have been reverted. */
     record ConfirmProvisional(UUID ownerId) implements CatalogChange {}
 
     /** Undoes the provisional changes of {@code ownerId}, if there are any. */
     record RevertProvisional(UUID ownerId) implements CatalogChange {}
 
-    /** Takes back an earlier change. No {@link TableLock#pinnedIds} hold it up, because a rollback must not fail. */
+    /** Takes back a change of a gateway of feature version 1. No {@link TableLock#pinnedIds} hold it up, because a rollback must not fail. */
     record Undo(List<CatalogChange> changes) implements CatalogChange {}
 
     /** Adds the missing users of a backup, and its relations under their saved ids. A table that exists keeps its rows. */

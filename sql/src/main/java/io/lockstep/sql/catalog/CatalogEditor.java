@@ -74,11 +74,10 @@ final class CatalogEditor {
                 tableLocks.removeIf(
                         lock -> lock.undo() == null && lock.ownerId().equals(ownerId));
             case CatalogChange.Provisional provisional -> applyProvisionally(provisional);
-            case CatalogChange.ConfirmProvisional(UUID ownerId) -> {
-                if (removeProvisionalLock(ownerId) == null) {
-                    throw new SqlException(CatalogChange.Provisional.REVERTED);
-                }
-            }
+            case CatalogChange.PrepareProvisional(UUID ownerId, var commitPoint) ->
+                tableLocks.add(takeProvisionalLock(ownerId).withCommitPoint(commitPoint));
+            case CatalogChange.ConfirmProvisional(UUID ownerId) ->
+                takeProvisionalLock(ownerId).listUserChanges().forEach(this::apply);
             case CatalogChange.RevertProvisional(UUID ownerId) -> revertProvisional(ownerId);
             case CatalogChange.Undo(List<CatalogChange> changes) -> changes.forEach(this::apply);
             case CatalogChange.Restore(Catalog saved) -> restore(saved);
@@ -99,10 +98,7 @@ final class CatalogEditor {
     private void applyProvisionally(CatalogChange.Provisional provisional) {
         TableLock lock = provisional.isFirst()
                 ? provisional.lock()
-                : removeProvisionalLock(provisional.lock().ownerId());
-        if (lock == null) {
-            throw new SqlException(CatalogChange.Provisional.REVERTED);
-        }
+                : takeProvisionalLock(provisional.lock().ownerId());
         Catalog before = build(0);
         apply(provisional.change());
         tableLocks.add(lock.extend(before, build(0)));
@@ -117,6 +113,15 @@ final class CatalogEditor {
             // A new revision invalidates the plans and the ALTER TABLE statements that were bound meanwhile.
             undo.originals().tables().forEach(table -> putTable(table.id(), table.storageId(), table, List.of()));
         }
+    }
+
+    /** Removes and returns the lock of {@code ownerId}, or throws if its changes have been reverted. */
+    private TableLock takeProvisionalLock(UUID ownerId) {
+        TableLock lock = removeProvisionalLock(ownerId);
+        if (lock == null) {
+            throw new SqlException(CatalogChange.Provisional.REVERTED);
+        }
+        return lock;
     }
 
     private @Nullable TableLock removeProvisionalLock(UUID ownerId) {

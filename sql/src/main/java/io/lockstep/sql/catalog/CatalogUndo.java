@@ -3,17 +3,17 @@ package io.lockstep.sql.catalog;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** Derives the change that takes back the difference between two catalog versions. */
+/**
+ * Compares catalog versions by what it takes to return to the earlier one. The changes that it derives serve only the tentative
+ * changes of gateways of feature version 1; everything else is undone by its {@link UndoRecord}.
+ */
 public final class CatalogUndo {
     private CatalogUndo() {}
 
@@ -67,30 +67,27 @@ public final class CatalogUndo {
         return new CatalogChange.Undo(changes);
     }
 
-    /** Returns the tables in which {@link #createUndo} discards rows or columns. */
-    public static List<Integer> listDiscardingTableIds(Catalog before, Catalog after) {
-        return after.listChangedTables(before).stream()
-                .filter(table -> {
-                    Table original = before.findTable(table.id());
-                    return original == null
-                            || original.columns().size() < table.columns().size()
-                            || gainsPrimaryKey(original, table);
-                })
-                .map(Table::id)
-                .toList();
+    /** Returns whether {@code changed} has the rows, columns and constraints of {@code original}, and perhaps more. */
+    static boolean isExtension(Table original, Table changed) {
+        return original.storageId() == changed.storageId()
+                && keepsConstraints(original, changed)
+                && original.primaryKey().equals(changed.primaryKey())
+                && changed.getVisibleColumns().containsAll(original.getVisibleColumns());
     }
 
-    /** Returns the tables from which a deletion cascades into an existing table, through a key that {@link #createUndo} removes. */
-    public static List<Integer> listCascadingTableIds(Catalog before, Catalog after) {
-        Set<Integer> ids = new TreeSet<>();
-        for (Table original : selectOriginals(before, after).tables()) {
-            after.getTable(original.id()).foreignKeys().stream()
-                    .filter(key ->
-                            key.cascadesDelete() && !original.foreignKeys().contains(key))
-                    .forEach(key ->
-                            ids.addAll(listSelfAndAncestorIds(after, key.parentTableId(), ForeignKey::cascadesDelete)));
-        }
-        return List.copyOf(ids);
+    /** Returns whether a write to {@code extension} stores the same row as one to {@code original}, if it succeeds. */
+    static boolean addsOnlyConstraints(Table original, Table extension) {
+        return original.name().equals(extension.name())
+                && Lists.transform(original.columns(), column -> column.withNotNull(false))
+                        .equals(Lists.transform(extension.columns(), column -> column.withNotNull(false)));
+    }
+
+    /** Returns the tables from which a deletion cascades into {@code original}, through a key that it has gained in {@code after}. */
+    static List<Integer> listCascadingTableIds(Table original, Catalog after) {
+        return after.getTable(original.id()).foreignKeys().stream()
+                .filter(key -> key.cascadesDelete() && !original.foreignKeys().contains(key))
+                .flatMap(key -> listSelfAndAncestorIds(after, key.parentTableId(), ForeignKey::cascadesDelete).stream())
+                .toList();
     }
 
     /** Returns {@code tableId}, and the tables that it references through any number of keys that match {@code isFollowed}. */
@@ -102,35 +99,8 @@ public final class CatalogUndo {
                 .breadthFirst(tableId));
     }
 
-    private static boolean gainsPrimaryKey(Table original, Table changed) {
+    public static boolean gainsPrimaryKey(Table original, Table changed) {
         return !original.hasPrimaryKey() && changed.hasPrimaryKey();
-    }
-
-    /** Returns the relations that {@link #createUndo} needs unchanged: the changed ones, and those that they may have ceased to use. */
-    public static List<Integer> listRequiredIds(Catalog before, Catalog after) {
-        Set<Integer> ids = new TreeSet<>(after.listChangedIds(before));
-        Catalog originals = selectOriginals(before, after);
-        originals.views().stream()
-                .filter(view -> !view.sql().equals(after.getView(view.id()).sql()))
-                .forEach(view -> ids.addAll(view.listInputIds()));
-        for (Table table : originals.tables()) {
-            ids.addAll(Sets.difference(listIdsInDefaults(table), listIdsInDefaults(after.getTable(table.id()))));
-        }
-        return List.copyOf(ids);
-    }
-
-    /** Returns the names that are free in {@code after}, and that {@link #createUndo} restores. */
-    public static List<String> listRequiredNames(Catalog before, Catalog after) {
-        return selectOriginals(before, after).getRelations().stream()
-                .map(CatalogObject::name)
-                .filter(name -> after.findRelation(name) == null)
-                .toList();
-    }
-
-    private static Set<Integer> listIdsInDefaults(Table table) {
-        Set<Integer> ids = new TreeSet<>();
-        table.columns().forEach(column -> ids.addAll(column.getReferencedRelationIds()));
-        return ids;
     }
 
     /** Returns the change that removes from {@code current} only the constraints that {@code after} added. */

@@ -25,7 +25,7 @@ public record ChangePreconditions(
         @Nullable Author author) {
     public static final ChangePreconditions NONE = requireLock(null);
 
-    private static final String STALE_BINDING_SUFFIX = "\" was altered concurrently";
+    private static final String STALE_BINDING_DETAIL = "The statement was bound to its earlier definition.";
 
     /** The user who makes a change. */
     public record Author(int userId, String name, Privilege requiredPrivilege) {
@@ -60,15 +60,16 @@ public record ChangePreconditions(
     /** Returns the error for a change that was bound before another session altered {@code relation}. */
     public static SqlException createStaleBindingError(CatalogObject relation) {
         return new SqlException(
-                SqlState.SERIALIZATION_FAILURE,
-                RelationKind.of(relation) + " \"" + relation.name() + STALE_BINDING_SUFFIX);
+                        SqlState.SERIALIZATION_FAILURE,
+                        RelationKind.of(relation) + " \"" + relation.name() + "\" was altered concurrently")
+                .withDetail(STALE_BINDING_DETAIL);
     }
 
     /** Returns whether {@code failure} is an error of {@link #createStaleBindingError}, after which binding again can help. */
     public static boolean isStaleBinding(Throwable failure) {
         return failure instanceof SqlException e
                 && e.sqlState().equals(SqlState.SERIALIZATION_FAILURE)
-                && e.error().message().endsWith(STALE_BINDING_SUFFIX);
+                && STALE_BINDING_DETAIL.equals(e.error().detail());
     }
 
     /** Throws unless the preconditions hold in {@code catalog}. The change itself fails on a relation that was dropped. */

@@ -40,5 +40,8 @@ public final class FeatureVersion {
     /** The controller records which requests of each client it has evicted, and refuses their retries. */
     public static final int EVICTED_REQUESTS = 2;
 
+    /** DDL and the rows of one shard key value commit in one entry of the shard's log. */
+    public static final int SINGLE_COMMIT_POINT = 2;
+
     private FeatureVersion() {}
 }

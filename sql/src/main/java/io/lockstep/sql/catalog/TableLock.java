@@ -1,7 +1,12 @@
 package io.lockstep.sql.catalog;
 
+import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.WritePlan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -10,13 +15,15 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps other sessions from writing tables, because the rollback of an open transaction would discard or invalidate their
- * rows. It ends with that transaction, or with the process {@code incarnation} of its node.
+ * Keeps other sessions from using what the rollback of an open transaction would change, or from writing rows that it would
+ * discard or invalidate. It ends with that transaction, or with the process {@code incarnation} of its node.
  *
- * @param undo what reverts the owner's {@link CatalogChange.Provisional} changes; null if its gateway undoes the changes
+ * @param undo what reverts the owner's {@link CatalogChange.Provisional} changes; null if there are none, or if a gateway of
+ *     feature version 1 undoes them
  * @param pinnedIds the relations whose definitions others may neither change nor build on, although they may write them
  * @param reservedNames the former names of renamed relations, which others may not take
  * @param cascadingTableIds the tables from which others may not delete, because that would cascade through an uncommitted key
+ * @param commitPoint present while the owner commits
  */
 public record TableLock(
         UUID ownerId,
@@ -26,7 +33,16 @@ public record TableLock(
         @Nullable UndoRecord undo,
         List<Integer> pinnedIds,
         List<String> reservedNames,
-        List<Integer> cascadingTableIds) {
+        List<Integer> cascadingTableIds,
+        @Nullable CommitPoint commitPoint) {
+    /**
+     * What decides whether a transaction's provisional changes last.
+     *
+     * @param shardId the shard in whose log the transaction commits, or null if this record itself commits it
+     * @param userChanges the transaction's changes of users, which take effect with the confirmation
+     */
+    public record CommitPoint(@Nullable Integer shardId, List<CatalogChange> userChanges) {}
+
     /** Refuses a schema change that conflicts with the lock of another transaction. */
     public static final SqlError CONFLICT = new SqlError(
             SqlState.LOCK_NOT_AVAILABLE, "an open transaction has dropped, truncated or altered a related relation");
@@ -38,9 +54,29 @@ public record TableLock(
         cascadingTableIds = Objects.requireNonNullElse(cascadingTableIds, List.of());
     }
 
+    /** Returns a lock of the transaction {@code ownerId} that only keeps the definitions of {@code pinnedIds} as they are. */
+    public static TableLock createPin(UUID ownerId, int nodeId, long incarnation, List<Integer> pinnedIds) {
+        return new TableLock(ownerId, nodeId, incarnation, List.of(), null, pinnedIds, List.of(), List.of(), null);
+    }
+
     /** Returns whether another session's write to {@code tableId} has to wait. */
     public boolean blocksWrite(int tableId, boolean isDelete) {
         return tableIds.contains(tableId) || (isDelete && cascadingTableIds.contains(tableId));
+    }
+
+    /** Like {@link #blocksWrite(int, boolean)}. An upsert also waits if an uncommitted unique index could change its effect. */
+    public boolean blocksWrite(Catalog catalog, WritePlan write) {
+        Table original = undo == null ? null : undo.originals().findTable(write.tableId());
+        if (original != null && write instanceof WritePlan.Insert insert && insert.onConflict() != null) {
+            int arbiterId = insert.onConflict().arbiterId();
+            List<Integer> originalIds = Lists.transform(original.localIndexes(), Index::id);
+            if (catalog.getTable(original.id()).localIndexes().stream()
+                    .filter(index -> index.isUnique() && !originalIds.contains(index.id()))
+                    .anyMatch(index -> arbiterId == index.id() || arbiterId == WritePlan.OnConflict.ANY_CONSTRAINT)) {
+                return true;
+            }
+        }
+        return blocksWrite(write.tableId(), write instanceof WritePlan.Delete);
     }
 
     /** Returns the tables that the owner has provisionally created or truncated, which nobody else may read yet. */
@@ -55,19 +91,73 @@ public record TableLock(
                         .toList();
     }
 
+    /** Returns whether the result of {@code plan}, which is bound against {@code catalog}, could show the owner's changes. */
+    public boolean blocksRead(Catalog catalog, Plan plan) {
+        if (undo == null) {
+            return false;
+        }
+        return UndoValidator.scansAny(catalog, plan, listReplacedIds(catalog, undo))
+                || Plans.getScans(plan).stream()
+                        .anyMatch(scan -> scan instanceof Plan.TableScan(Table table, List<Integer> columns)
+                                && undo.changesColumns(table, columns));
+    }
+
+    /** Like {@link #blocksRead}, for all rows and columns of the table or view {@code relationId}. */
+    public boolean blocksFeed(Catalog catalog, int relationId) {
+        View view = catalog.findView(relationId);
+        Table table = catalog.findTable(relationId);
+        return undo != null
+                && (table != null
+                        ? undo.discardsRows(table) || undo.changesColumns(table, table.getVisibleColumns())
+                        : view != null && UndoValidator.dependsOn(catalog, relationId, listReplacedIds(catalog, undo)));
+    }
+
+    /** Returns the tables and views whose rows are not those that a rollback leaves. */
+    private List<Integer> listReplacedIds(Catalog catalog, UndoRecord changes) {
+        List<Integer> ids = new ArrayList<>(listRefilledTableIds(catalog));
+        changes.changedIds().stream().filter(id -> catalog.findView(id) != null).forEach(ids::add);
+        return ids;
+    }
+
+    List<CatalogChange> listUserChanges() {
+        return commitPoint == null ? List.of() : commitPoint.userChanges();
+    }
+
+    TableLock withCommitPoint(@Nullable CommitPoint newCommitPoint) {
+        return new TableLock(
+                ownerId,
+                nodeId,
+                incarnation,
+                tableIds,
+                undo,
+                pinnedIds,
+                reservedNames,
+                cascadingTableIds,
+                newCommitPoint);
+    }
+
     /** Returns this lock after its owner has provisionally changed {@code before} to {@code after}. */
     TableLock extend(Catalog before, Catalog after) {
         Set<Integer> lockedIds = new TreeSet<>(tableIds);
+        Set<Integer> cascadingIds = new TreeSet<>(cascadingTableIds);
         for (int id : after.listChangedIds(before)) {
-            if (before.findTable(id) != null) {
+            Table original = before.findTable(id);
+            Table changed = after.findTable(id);
+            if (original != null && (changed == null || !CatalogUndo.isExtension(original, changed))) {
                 // A deletion in a former ancestor would not find the rows that an undo restores, and leave them without
                 // a parent.
                 lockedIds.addAll(CatalogUndo.listSelfAndAncestorIds(before, id, _ -> true));
-            }
-            if (after.findTable(id) != null) {
-                // A deletion in a new ancestor could cascade to the rows that an undo keeps.
-                lockedIds.addAll(CatalogUndo.listSelfAndAncestorIds(
-                        after, id, key -> before.findTable(id) != null && key.cascadesDelete()));
+                if (changed != null) {
+                    // A deletion in a new ancestor could cascade to the rows that an undo keeps.
+                    lockedIds.addAll(CatalogUndo.listSelfAndAncestorIds(after, id, ForeignKey::cascadesDelete));
+                }
+            } else if (original != null && changed != null) {
+                cascadingIds.addAll(CatalogUndo.listCascadingTableIds(original, after));
+                if (!CatalogUndo.addsOnlyConstraints(original, changed)) {
+                    lockedIds.add(id);
+                }
+            } else if (changed != null) {
+                lockedIds.add(id);
             }
         }
         UndoRecord extended = Objects.requireNonNullElse(undo, UndoRecord.EMPTY).extend(before, after);
@@ -79,6 +169,7 @@ public record TableLock(
                 extended,
                 pinnedIds,
                 reservedNames,
-                cascadingTableIds);
+                List.copyOf(cascadingIds),
+                commitPoint);
     }
 }

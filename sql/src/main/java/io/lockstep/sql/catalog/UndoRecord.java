@@ -1,5 +1,6 @@
 package io.lockstep.sql.catalog;
 
+import io.lockstep.sql.plan.ResultColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,11 +25,39 @@ public record UndoRecord(List<Integer> changedIds, Catalog originals) {
     /** Returns whether {@code table} accepts rows that the undo would keep, although they violate the restored definition. */
     public boolean restoresConstraints(Table table) {
         Table original = originals.findTable(table.id());
-        return original != null
-                && !discardsRows(table)
-                && !(CatalogUndo.keepsConstraints(original, table)
-                        && original.primaryKey().equals(table.primaryKey())
-                        && table.getVisibleColumns().containsAll(original.getVisibleColumns()));
+        return original != null && !discardsRows(table) && !CatalogUndo.isExtension(original, table);
+    }
+
+    /** Returns whether the undo restores rows or columns that {@code catalog} has dropped. */
+    public boolean restoresData(Catalog catalog) {
+        return CatalogUndo.discardsData(originals, catalog.retainRelations(changedIds));
+    }
+
+    /** Returns the tables in which a deletion would miss rows, index entries or constraints that the undo restores. */
+    public Set<Integer> listRestoredParentIds(Catalog catalog) {
+        Catalog restored = catalog.withDefinitions(originals.listDefinitions());
+        Set<Integer> ids = new TreeSet<>();
+        for (Table original : originals.tables()) {
+            Table changed = catalog.findTable(original.id());
+            if (changed == null || !CatalogUndo.isExtension(original, changed)) {
+                ids.addAll(CatalogUndo.listSelfAndAncestorIds(restored, original.id(), _ -> true));
+            }
+        }
+        return ids;
+    }
+
+    /** Returns whether a scan of {@code columns} of {@code table} could have been bound differently before the changes. */
+    boolean changesColumns(Table table, List<Integer> columns) {
+        Table original = originals.findTable(table.id());
+        if (original == null) {
+            return false;
+        }
+        List<ResultColumn> originalColumns = original.getResultColumns();
+        return !original.name().equals(table.name())
+                || !table.getResultColumns().containsAll(originalColumns)
+                || columns.stream()
+                        .anyMatch(column -> original.columns().get(column).isDropped()
+                                && !table.columns().get(column).isDropped());
     }
 
     /** Returns the record that also reverts the change from {@code before} to {@code after}. */

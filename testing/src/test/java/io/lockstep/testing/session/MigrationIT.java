@@ -78,7 +78,14 @@ class MigrationIT extends TwoSessionFixture {
     @Test
     void rollbackNeverRestoresAConstraintThatWasNotEnforced() throws Exception {
         first.execute("BEGIN", "ALTER TABLE accounts DROP CONSTRAINT accounts_balance_check");
-        first.assertFails("25001", bind("UPDATE accounts SET balance = -1 WHERE id = @"));
+        first.execute(bind("UPDATE accounts SET balance = -1 WHERE id = @"));
+        second.execute("SET lockstep.wait_timeout = '200ms'");
+        second.assertFails("55P03", bind("INSERT INTO accounts VALUES (@ + 1, -1)"));
+
+        first.execute("ROLLBACK");
+        second.execute("RESET ALL");
+        assertThat(second.query("SELECT count(*) FROM accounts WHERE balance < 0"))
+                .isEqualTo("0");
         second.assertFails("23514", bind("UPDATE accounts SET balance = -1 WHERE id = @"));
     }
 
@@ -134,9 +141,16 @@ class MigrationIT extends TwoSessionFixture {
     @Test
     void rollbackWarnsAboutWhatStaysCommitted() throws Exception {
         try (java.sql.Statement statement = first.connection().createStatement()) {
-            assertThatThrownBy(() -> statement.execute("CREATE TABLE kept (id int PRIMARY KEY); SELECT 1 / 0"))
+            // The second shard key value commits the first, whose row needs the constraint to be gone.
+            first.execute("CREATE TABLE kept (id int PRIMARY KEY CHECK (id > 0))");
+            assertThatThrownBy(() -> statement.execute(
+                            "ALTER TABLE kept DROP CONSTRAINT kept_id_check; INSERT INTO kept VALUES (0);"
+                                    + " CREATE SEQUENCE kept_ids; INSERT INTO kept VALUES (-1); SELECT 1 / 0"))
                     .hasMessageContaining("division by zero");
-            assertThat(statement.getWarnings().getMessage()).contains("schema changes stay committed");
+            assertThat(statement.getWarnings().getMessage())
+                    .contains("schema changes of this transaction stay committed");
+            assertThat(first.query("DELETE FROM kept WHERE id = 0 RETURNING id"))
+                    .isEqualTo("0");
 
             first.execute(
                     "SET lockstep.atomicity = 'per_key'",
@@ -198,6 +212,7 @@ class MigrationIT extends TwoSessionFixture {
         cluster.killNode(0);
         cluster.startStoppedNodes();
 
+        second.execute("CREATE TABLE abandoned (id int PRIMARY KEY)");
         assertThat(second.query("INSERT INTO abandoned VALUES (1) RETURNING id"))
                 .isEqualTo("1");
     }

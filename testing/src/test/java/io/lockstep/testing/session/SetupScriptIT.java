@@ -162,11 +162,12 @@ class SetupScriptIT extends TwoSessionFixture {
 
     @Test
     void rowsThatViolateTheOldSchemaCommitOnlyWithTheChange() throws Exception {
+        first.execute("CREATE TABLE ledger (id int PRIMARY KEY)");
         for (String script : List.of(
                 "TRUNCATE readings; DELETE FROM stations WHERE id = 1;",
                 "ALTER TABLE stations DROP name CASCADE; INSERT INTO stations VALUES (3);",
                 "DROP TABLE stations CASCADE; INSERT INTO readings VALUES (3, 1, 1);")) {
-            first.assertFails("25001", script + "CREATE SEQUENCE commits_early");
+            first.assertFails("25001", script + "CREATE SEQUENCE commits_early; INSERT INTO ledger VALUES (77)");
         }
         assertOriginalState(first);
 

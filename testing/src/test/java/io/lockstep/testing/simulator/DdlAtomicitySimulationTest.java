@@ -7,14 +7,18 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Transactions with DDL, as other sessions see them and after a crash of their gateway. */
 class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
     private static final String REFILL =
             "INSERT INTO prices VALUES (1, 1, 'new'); UPDATE migrations SET version = 'new' WHERE k = 1";
 
-    /** With a deletion from the parent table, the DDL commits before the rows, and otherwise after them. */
+    /** The rows that a rollback restores would be invalid after this had committed. */
     private static final String DELETE_PARENT = "DELETE FROM shops WHERE k = 1 AND id = 2";
+
+    private static final String SELECT_PRICE = "SELECT version FROM prices WHERE k = 1";
 
     private ScriptedSession owner;
     private ScriptedSession other;
@@ -35,18 +39,109 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
 
     @Test
     void crashDuringCommitDoesNotLeaveARefilledTableEmpty() {
-        Set<String> outcomes = crashAtEachStepOfCommit("BEGIN", "TRUNCATE prices", DELETE_PARENT, REFILL);
+        Set<String> outcomes = crashAtEachStepOfCommit(SELECT_PRICE, "BEGIN", "TRUNCATE prices", DELETE_PARENT, REFILL);
 
-        knownBug.expectFailure("\"old/\"");
         assertThat(outcomes).isSubsetOf("old/old", "new/new");
     }
 
     @Test
     void crashDuringCommitDoesNotKeepRowsWithoutTheirDdl() {
-        Set<String> outcomes = crashAtEachStepOfCommit("BEGIN", "TRUNCATE prices", REFILL);
+        Set<String> outcomes = crashAtEachStepOfCommit(SELECT_PRICE, "BEGIN", "TRUNCATE prices", REFILL);
 
-        knownBug.expectFailure("\"new/old\"");
         assertThat(outcomes).isSubsetOf("old/old", "new/new");
+    }
+
+    @Test
+    void crashDuringCommitKeepsAUserOnlyWithItsRows() {
+        Set<String> outcomes = crashAtEachStepOfCommit(
+                "SELECT count(*) FROM pg_roles WHERE rolname = 'boss'",
+                "BEGIN",
+                "CREATE USER boss PASSWORD 'secret' SUPERUSER",
+                "UPDATE migrations SET version = 'new' WHERE k = 1");
+
+        assertThat(outcomes).containsExactlyInAnyOrder("old/0", "new/1");
+    }
+
+    @Test
+    void crashDuringCommitKeepsANewTableOnlyWithItsRows() {
+        Set<String> outcomes = crashAtEachStepOfCommit(
+                "SELECT count(*) FROM pg_class WHERE relname = 'drafts'",
+                "BEGIN",
+                "CREATE TABLE drafts (id int PRIMARY KEY)",
+                "UPDATE migrations SET version = 'new' WHERE k = 1");
+
+        assertThat(outcomes).containsExactlyInAnyOrder("old/0", "new/1");
+    }
+
+    @Test
+    void systemViewsNeverLagBehindTheRowsOfAMigration() {
+        owner.execute(
+                "BEGIN",
+                "CREATE TABLE drafts (id int PRIMARY KEY)",
+                "UPDATE migrations SET version = 'new' WHERE k = 1");
+        delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(50));
+        owner.sendQuery("COMMIT");
+        ScriptedSession third = openSession(1);
+        while (other.execute("SELECT version FROM migrations WHERE k = 1").equals("old")) {
+            assertThat(owner.hasResponse()).isFalse();
+        }
+        assertThat(owner.hasResponse()).isFalse();
+        third.sendQuery("SELECT to_regclass('drafts') IS NOT NULL");
+
+        assertThat(other.query("SELECT count(*) FROM pg_class WHERE relname = 'drafts'"))
+                .isEqualTo("1");
+        assertThat(third.awaitResult()).isEqualTo("t");
+    }
+
+    @Test
+    void othersUseWhatAnOpenMigrationLeavesAsItIs() {
+        owner.execute(
+                "CREATE SEQUENCE old_ids",
+                "BEGIN",
+                "ALTER TABLE migrations ADD extra int",
+                "ALTER TABLE prices ADD CHECK (shop > 0)",
+                "CREATE SEQUENCE new_ids",
+                "DROP SEQUENCE old_ids",
+                "TABLE migrations");
+
+        assertThat(other.query("SELECT version FROM migrations")).isEqualTo("old");
+        assertThat(other.query("SELECT version FROM migrations WHERE k = 1")).isEqualTo("old");
+        assertThat(other.query("UPDATE prices SET version = 'mine' WHERE k = 1"))
+                .isEmpty();
+        assertThat(other.query("SELECT count(*) FROM information_schema.columns WHERE column_name = 'extra'"))
+                .isEqualTo("0");
+        assertThat(other.query("SELECT sequence_name FROM lockstep.sequences")).isEqualTo("old_ids");
+        assertThat(other.query("SELECT nextval('new_ids')")).isEqualTo("ERROR 42P01");
+        assertThat(other.query("SELECT missing FROM migrations")).isEqualTo("ERROR 42703");
+        assertThat(other.query("CREATE TABLE IF NOT EXISTS shops (k int PRIMARY KEY)"))
+                .isEmpty();
+    }
+
+    /** The result is that of {@code statement} without the migration. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            ALTER TABLE shops ADD extra int                  | TABLE shops                                           | 1,1,Ann
+            ALTER TABLE shops DROP name                      | TABLE shops                                           | 1,1,Ann
+            ALTER TABLE shops RENAME TO stores               | TABLE stores                                          | ERROR 42P01
+            ALTER TABLE shops ALTER name SET DEFAULT 'Bob'   | INSERT INTO shops VALUES (2, 1) RETURNING name        | null
+            CREATE UNIQUE INDEX ON shops (k, name)           | INSERT INTO shops VALUES (1, 2, 'Ann') ON CONFLICT DO NOTHING RETURNING id | 2
+            CREATE OR REPLACE MATERIALIZED VIEW names AS SELECT upper(name) AS name FROM shops | TABLE names        | Ann
+            DROP MATERIALIZED VIEW names                     | TABLE names                                           | Ann
+            DROP SEQUENCE ids                                | SELECT nextval('ids')                                 | 1
+            DROP TABLE migrations                            | DROP TABLE IF EXISTS migrations; TABLE migrations     | ERROR 42P01
+            CREATE TABLE drafts (a int PRIMARY KEY)          | CREATE TABLE IF NOT EXISTS drafts (b int PRIMARY KEY); SELECT count(b) FROM drafts | 0
+            """)
+    void statementWaitsForTheRollbackOfWhatItWouldSee(String ddl, String statement, String expectedResult) {
+        if (ddl.contains("names")) {
+            owner.execute("CREATE MATERIALIZED VIEW names AS SELECT name FROM shops");
+        }
+        owner.execute("CREATE SEQUENCE ids", "BEGIN", ddl, "CREATE TABLE mine (id int PRIMARY KEY)", "TABLE mine");
+        other.sendQuery(statement);
+        runForSeconds(1);
+        assertThat(other.hasResponse()).isFalse();
+        owner.execute("ROLLBACK");
+
+        assertThat(other.awaitResult()).isEqualTo(expectedResult);
     }
 
     @Test
@@ -55,7 +150,6 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
         crashGateway();
         String result = other.query("SELECT count(*) FROM drafts");
 
-        knownBug.expectFailure("but was: \"0\"");
         assertThat(result).isEqualTo("ERROR 42P01");
     }
 
@@ -65,7 +159,6 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
         runForSeconds(1);
         String result = other.query("SELECT extra FROM migrations");
 
-        knownBug.expectFailure("\"null\"");
         assertThat(result).isIn("ERROR 42703", "ERROR 55P03");
     }
 
@@ -75,7 +168,6 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
         runForSeconds(1);
         String result = other.query("SELECT version FROM migrations");
 
-        knownBug.expectFailure("ERROR 42P01");
         assertThat(result).isIn("old", "ERROR 55P03");
     }
 
@@ -91,7 +183,6 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
         }
         assertThat(owner.awaitResult()).isEmpty();
 
-        knownBug.expectFailure("\"0\"");
         assertThat(counts).isNotEmpty().isSubsetOf("1", "ERROR 55P03");
     }
 
@@ -108,7 +199,6 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
         runForSeconds(40);
         String result = other.query("SELECT name FROM shops");
 
-        knownBug.expectFailure("ERROR 42703");
         assertThat(result).isEqualTo("Ann");
     }
 
@@ -121,15 +211,14 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
         owner.execute("COMMIT");
         String result = other.awaitResult();
 
-        knownBug.expectFailure("ERROR 23503");
         assertThat(result).isIn("", "ERROR 40001", "ERROR 55P03");
     }
 
     /**
      * Crashes the gateway after each round trip of the COMMIT of {@code block}, in a new cluster each time. Returns the
-     * versions that stayed, as {@code migrations/prices}.
+     * versions in {@code migrations} that stayed, each with a slash and the result of {@code query}.
      */
-    private Set<String> crashAtEachStepOfCommit(String... block) {
+    private Set<String> crashAtEachStepOfCommit(String query, String... block) {
         Duration delay = Duration.ofMillis(50);
         Set<String> outcomes = new TreeSet<>();
         for (int stepCount = 0; ; stepCount++) {
@@ -143,8 +232,7 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
                 return outcomes;
             }
             crashGateway();
-            outcomes.add(other.execute("SELECT version FROM migrations WHERE k = 1") + "/"
-                    + other.execute("SELECT version FROM prices WHERE k = 1"));
+            outcomes.add(other.execute("SELECT version FROM migrations WHERE k = 1") + "/" + other.execute(query));
             createTables();
         }
     }

@@ -8,6 +8,7 @@ import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.simulation.SimulatedNetwork;
+import io.lockstep.sql.catalog.CatalogChange;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -89,7 +90,8 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
         simulation.network().setInterceptor((_, _, message) -> {
             if (message instanceof RpcEndpoint.Request request
                     && request.body() instanceof ControllerMessage.Execute execute) {
-                boolean isChange = execute.command() instanceof ControllerCommand.ChangeCatalogTentatively;
+                boolean isChange = execute.command() instanceof ControllerCommand.ChangeCatalog command
+                        && command.change() instanceof CatalogChange.Provisional;
                 hasSentChange.compareAndSet(false, isChange);
                 return isChange && !isHeld.get() ? message : null;
             }
@@ -101,11 +103,12 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
         writer.execute("INSERT INTO orders VALUES (1, -5)");
         isHeld.set(false);
         runForSeconds(5);
-        assertThat(countChecks(writer)).isOne();
+        assertThat(writer.query("INSERT INTO orders VALUES (2, -1)")).isEqualTo("ERROR 23514");
         session = forceRecovery();
 
         assertThat(session.queryInt("SELECT min(amount) FROM orders")).isEqualTo(-5);
         assertThat(countChecks(session)).isZero();
+        session.execute("INSERT INTO orders VALUES (2, -1)");
     }
 
     @Test

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several statements in one simple query. */
 class QueryStringSimulationTest extends ScriptedSimulationBase {
@@ -33,8 +35,49 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
         List<String> counts =
                 List.of(session.query("SELECT count(*) FROM orders"), session.query("SELECT count(*) FROM notes"));
 
-        knownBug.expectFailure("[\"1\", \"0\"]");
         assertThat(counts).containsExactly("0", "ERROR 42P01");
+    }
+
+    @Test
+    void errorRollsBackTheWritesOnBothSidesOfDdl() {
+        assertThat(session.query("""
+                INSERT INTO orders VALUES (1); ALTER TABLE orders ADD cents int; CREATE UNIQUE INDEX ON orders (id, cents);
+                UPDATE orders SET cents = 5 WHERE id = 1; CREATE USER clerk PASSWORD 'secret'; SELECT 1/0""")).isEqualTo("ERROR 22012");
+
+        assertThat(session.query("SELECT count(*) FROM orders")).isEqualTo("0");
+        assertThat(session.query("SELECT cents FROM orders")).isEqualTo("ERROR 42703");
+        assertThat(session.query("DROP USER clerk")).isEqualTo("ERROR 42704");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"single_key", "per_key"})
+    void scriptUsesAnotherShardKeyValueAfterEachDdlStatement(String atomicity) {
+        session.execute("SET lockstep.atomicity = '" + atomicity + "'");
+        String script = """
+                CREATE TABLE customers (id int PRIMARY KEY); INSERT INTO customers VALUES (1);
+                CREATE TABLE carts (id int PRIMARY KEY, customer int REFERENCES customers); INSERT INTO carts VALUES (2, 1);
+                CREATE MATERIALIZED VIEW totals AS SELECT customer, count(*) AS n FROM carts GROUP BY customer;
+                """;
+
+        assertThat(session.query(script + "SELECT n / 0 FROM totals")).isEqualTo("ERROR 22012");
+        assertThat(session.query("TABLE customers")).isEqualTo("ERROR 42P01");
+        assertThat(session.query(script + "TABLE totals")).isEqualTo("1,1");
+    }
+
+    @Test
+    void onePartOfAScriptCannotUseTwoShardKeyValues() {
+        assertThat(session.query(
+                        "INSERT INTO orders VALUES (1); CREATE SEQUENCE ids; INSERT INTO orders VALUES (2), (3)"))
+                .isEqualTo("ERROR 25000");
+        assertThat(session.query("SELECT count(*) FROM orders WHERE id > 1")).isEqualTo("0");
+    }
+
+    @Test
+    void blockAfterAScriptHasItsOwnShardKeyValue() {
+        session.execute(
+                "INSERT INTO orders VALUES (1); CREATE SEQUENCE ids; BEGIN; INSERT INTO orders VALUES (2); COMMIT");
+
+        assertThat(session.query("SELECT count(*) FROM orders")).isEqualTo("2");
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.simulation.Simulation;
+import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.testing.simulator.SqlClient.Response;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -88,7 +89,7 @@ class SchemaIsolationSimulationTest {
     void delayedStatementIsBoundAgainAfterARename(String request) {
         execute(CREATE_PRICES, "INSERT INTO prices VALUES (1, 400)");
         startMigration(request.split(";", -1));
-        holdCommand(ControllerCommand.ChangeCatalog.class);
+        holdChange(CatalogChange.class);
         execute("ALTER TABLE prices RENAME TO live", CREATE_PRICES);
 
         assertThat(finishMigration().message()).isNull();
@@ -141,7 +142,7 @@ class SchemaIsolationSimulationTest {
         migrate("BEGIN", CREATE_PRICES, "TABLE prices");
         simulation.node(MIGRATION_NODE_ID).pauseFor(LOCK_EXPIRY.plusSeconds(5));
         simulation.runFor(LOCK_EXPIRY);
-        execute("INSERT INTO prices VALUES (1, 400)");
+        execute(CREATE_PRICES, "INSERT INTO prices VALUES (1, 400)");
         simulation.runFor(Duration.ofSeconds(10));
 
         tryMigrate(requestAfterPause.split(";", -1));
@@ -154,7 +155,7 @@ class SchemaIsolationSimulationTest {
     void constraintIsCheckedAgainstTheRowsAfterAConcurrentTruncate() {
         execute(CREATE_PRICES);
         startMigration("ALTER TABLE prices ADD CHECK (cents > 0)");
-        holdCommand(ControllerCommand.ChangeCatalogTentatively.class);
+        holdChange(CatalogChange.Provisional.class);
         execute("TRUNCATE prices", "INSERT INTO prices VALUES (1, -5)");
 
         assertThat(finishMigration().sqlState()).isEqualTo("23514");
@@ -168,7 +169,7 @@ class SchemaIsolationSimulationTest {
                 "INSERT INTO products VALUES (1)",
                 "INSERT INTO prices VALUES (1, 400)");
         startMigration("ALTER TABLE prices ADD FOREIGN KEY (id) REFERENCES products");
-        holdCommand(ControllerCommand.ChangeCatalogTentatively.class);
+        holdChange(CatalogChange.Provisional.class);
         execute("TRUNCATE products", "INSERT INTO products VALUES (1)");
 
         assertThat(finishMigration().message()).isNull();
@@ -233,7 +234,10 @@ class SchemaIsolationSimulationTest {
         simulation.runFor(Duration.ofSeconds(20));
 
         String[] backup = {
-            "BEGIN READ ONLY", "TABLE prices", "SELECT length(definition) FROM lockstep.catalog", "TABLE prices"
+            "BEGIN READ ONLY",
+            "SELECT id FROM prices",
+            "SELECT length(definition) FROM lockstep.catalog",
+            "TABLE prices"
         };
         assertThat(cluster.executeAndWait(0, backup).sqlState()).isEqualTo("40001");
         assertThat(finishMigration().message()).isNull();
@@ -247,16 +251,17 @@ class SchemaIsolationSimulationTest {
     private void startFailingMigration(String ddl) {
         execute(CREATE_PRICES);
         startMigration("BEGIN", ddl, "ALTER TABLE prices ADD CHECK (cents > 0)", "COMMIT");
-        holdCommand(ControllerCommand.ChangeCatalogTentatively.class);
+        holdChange(CatalogChange.Provisional.class);
         execute("INSERT INTO prices VALUES (1, -5)");
-        holdCommand(ControllerCommand.RevertChange.class);
+        holdChange(CatalogChange.RevertProvisional.class);
     }
 
-    /** Runs until the migration's node sends a command of {@code type}, which is dropped until the next call or {@link #finishMigration}. */
-    private void holdCommand(Class<? extends ControllerCommand> type) {
+    /** Runs until the migration's node sends a change of {@code type}, which is dropped until the next call or {@link #finishMigration}. */
+    private void holdChange(Class<? extends CatalogChange> type) {
         dropMessages((senderId, message) -> senderId == MIGRATION_NODE_ID
                 && message instanceof ControllerMessage.Execute request
-                && type.isInstance(request.command()));
+                && request.command() instanceof ControllerCommand.ChangeCatalog command
+                && type.isInstance(command.change()));
         simulation.runUntil(() -> droppedMessageCount > 0, TIMEOUT);
     }
 

@@ -89,12 +89,17 @@ public final class BuildCoordinator {
             cancelProvisionalBuilds(ownerId);
         } else if (change instanceof CatalogChange.UnlockTables(UUID ownerId)) {
             resolveBuildsBeforeUnlock(ownerId);
+        } else if (change instanceof CatalogChange.PrepareProvisional preparation) {
+            checkNotReverting(preparation.ownerId());
+        } else if (change instanceof CatalogChange.Provisional provisional
+                && draft.ledger().find(Outcome.class, provisional.lock().ownerId()) != null) {
+            throw new SqlException(CatalogChange.Provisional.REVERTED);
         }
         Catalog catalog = metadata.catalog();
         Build build = new Build(
                 requestId, change, catalog.nextId(), listReplacedIndexIds(change), List.of(), 0, preconditions);
         Catalog next = computeNextCatalog(build);
-        if (!build.isRollback()) {
+        if (!build.isRollback() && !build.isResolution()) {
             checkBuildLimit();
             limits.checkChange(next);
         }
@@ -325,8 +330,19 @@ public final class BuildCoordinator {
         }
     }
 
-    /** A change that its gateway has stopped waiting for must not take effect after the rollback. */
+    /** A rollback that waits for its dataflows has already found that the transaction has no commit point. */
+    private void checkNotReverting(UUID ownerId) {
+        CatalogChange rollback = new CatalogChange.RevertProvisional(ownerId);
+        if (draft.ledger().list(Build.class).stream().anyMatch(build -> rollback.equals(build.change()))) {
+            throw new SqlException(CatalogChange.Provisional.REVERTED);
+        }
+    }
+
+    /** A change that its gateway has stopped waiting for must not take effect after the rollback, even if it arrives later. */
     private void cancelProvisionalBuilds(UUID ownerId) {
+        if (metadata.catalog().findProvisionalLock(ownerId) == null) {
+            cancel(ownerId);
+        }
         for (Build build : draft.ledger().list(Build.class)) {
             if (build.change() instanceof CatalogChange.Provisional provisional
                     && provisional.lock().ownerId().equals(ownerId)) {

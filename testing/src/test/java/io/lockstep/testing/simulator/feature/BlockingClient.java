@@ -63,6 +63,10 @@ final class BlockingClient {
         return connection;
     }
 
+    int getNodeId() {
+        return nodeId;
+    }
+
     void allowErrors(String... sqlStates) {
         Collections.addAll(allowedErrors, sqlStates);
     }

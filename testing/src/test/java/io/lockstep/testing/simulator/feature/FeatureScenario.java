@@ -34,7 +34,7 @@ final class FeatureScenario {
             AdministrationWorkload::new);
 
     /** A new cluster moves its leaders, which aborts open transactions. */
-    private static final Duration LEADER_BALANCING_DURATION = Duration.ofSeconds(3);
+    static final Duration LEADER_BALANCING_DURATION = Duration.ofSeconds(3);
 
     private final Simulation simulation;
     private final SimulatedCluster cluster;

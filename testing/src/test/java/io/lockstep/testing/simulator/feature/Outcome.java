@@ -5,13 +5,13 @@ import io.lockstep.testing.simulator.SqlClient.Response;
 import java.util.List;
 
 /** What a response promises about the writes of its request. */
-enum Outcome {
+public enum Outcome {
     COMMITTED,
     NOT_COMMITTED,
     /** Any part may have committed, or may still commit. */
     UNKNOWN;
 
-    static Outcome fromResponse(Response response) {
+    public static Outcome fromResponse(Response response) {
         if (response.isSuccess()) {
             return COMMITTED;
         }
