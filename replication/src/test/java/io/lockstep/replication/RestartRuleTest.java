@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.replication.ScriptedGroup.Envelope;
 import io.lockstep.replication.raft.RaftMessage.Append;
+import io.lockstep.replication.raft.RaftMessage.VoteResponse;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -159,6 +160,43 @@ class RestartRuleTest {
         group.deliverMessages(voteRequestToD);
         group.exchangeMatching(envelope -> envelope.destinationId() == A);
         assertThat(group.listLeaders()).containsExactly(A);
+        group.restartWithEmptyDisk(A);
+        group.deliverMessages(queryToA);
+        group.exchangeAllMessages();
+        group.runElection(C, B, E);
+        assertThat(group.listLeaders()).isEmpty();
+    }
+
+    @Test
+    void voteRequestOfAFencedIncarnationIsIgnored() {
+        group = new ScriptedGroup(3);
+        group.runPreVote(A, B);
+        List<Envelope> voteRequestToB = group.holdMessagesTo(B);
+        group.holdMessagesTo(C);
+        group.restartWithEmptyDisk(A);
+        group.exchangeAllMessages();
+        group.restartNode(B);
+        group.exchangeAllMessages();
+        group.deliverMessages(voteRequestToB);
+        assertThat(group.holdMessagesTo(A)).noneMatch(envelope -> envelope.message() instanceof VoteResponse);
+
+        group.runElection(C, B);
+        assertThat(group.listLeaders()).containsExactly(C);
+    }
+
+    @Test
+    void electionDuringTheFirstPassCannotUseTheFencedVote() {
+        group = new ScriptedGroup(5);
+        group.runPreVote(A, B, D);
+        List<Envelope> voteRequestToD = group.holdMessagesTo(D);
+        group.exchangeMessages(A, B);
+        group.restartWithEmptyDisk(B);
+        List<Envelope> queryToA = group.holdMessagesTo(A);
+        group.runRecovery(B, C, D, E);
+        group.deliverMessages(voteRequestToD);
+        group.exchangeMatching(envelope -> envelope.destinationId() == A);
+        assertThat(group.listLeaders()).isEmpty();
+
         group.restartWithEmptyDisk(A);
         group.deliverMessages(queryToA);
         group.exchangeAllMessages();
