@@ -10,10 +10,12 @@ import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.replication.ReplicationHost;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.Plans;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ElasticityTest {
@@ -95,6 +97,43 @@ class ElasticityTest {
         ClusterIdentity identity = requireNonNull(
                 ClusterIdentity.load(cluster.simulation.node(2).start().disk()));
         assertThat(identity.controllerVoters()).containsExactly(0, 1, 3);
+    }
+
+    @Test
+    void controllerVotersReturnToAZoneAfterItsOutage() {
+        ControllerCluster cluster = new ControllerCluster(5, 6);
+        List<Integer> zoneNodeIds = List.of(2, 5);
+        zoneNodeIds.forEach(cluster::crashNode);
+        cluster.runUntil(() -> !cluster.getMetadata().controller().hostNodeIds().contains(2));
+        cluster.awaitStable();
+        int leaderId = cluster.getLeaderId();
+
+        zoneNodeIds.forEach(cluster::startNode);
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+        cluster.awaitStable();
+
+        assertThat(cluster.getMetadata().controller().voters())
+                .extracting(nodeId -> nodeId % 3)
+                .containsExactlyInAnyOrder(0, 1, 2);
+        assertThat(cluster.getLeaderId()).isEqualTo(leaderId);
+    }
+
+    @Test
+    void partitionsThatExceedTheMemoryOfANodeAreRefused() {
+        ControllerCluster cluster = new ControllerCluster(6, 3);
+        var scan = Plans.scanTable(cluster.createTable("t"));
+        Map.of("view_partitions", 1024, "projector_partitions", 256)
+                .forEach((name, count) -> assertThat(cluster.awaitError(cluster.startAlterSystem(name, count))
+                                .sqlState())
+                        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED));
+        cluster.awaitValue(cluster.startAlterSystem("view_partitions", 200));
+        cluster.createView("first", scan);
+
+        assertThat(cluster.awaitError(cluster.startChange(ControllerCluster.defineView("second", scan)))
+                        .sqlState())
+                .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+        cluster.awaitValue(cluster.startAlterSystem("view_partitions", 100));
+        cluster.createView("second", scan);
     }
 
     @Test

@@ -1,8 +1,10 @@
 package io.lockstep.controller.leader;
 
 import com.google.common.primitives.Ints;
+import io.lockstep.controller.leader.dataflow.PartitionLimits;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -27,7 +29,11 @@ final class SystemAlteration {
             case "drain_node" -> drainNode(metadata, getNode(metadata, value));
             case "resume_node" -> metadata.putNode(getNode(metadata, value).withDraining(false));
             case "remove_node" -> removeNode(metadata, getNode(metadata, value));
-            default -> metadata.setSettings(metadata.current().settings().withSetting(name, value));
+            default -> {
+                ClusterSettings settings = metadata.current().settings().withSetting(name, value);
+                PartitionLimits.checkSettings(metadata.current(), settings);
+                metadata.setSettings(settings);
+            }
         }
     }
 

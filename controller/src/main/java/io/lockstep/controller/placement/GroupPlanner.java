@@ -32,11 +32,15 @@ public final class GroupPlanner {
     /** Returns the next placement of the controller's group. */
     public static GroupPlacement planController(ClusterMetadata metadata) {
         List<Integer> voters = metadata.controller().targetVoters();
-        ReplicaPlacer placer = new ReplicaPlacer(metadata.nodes().values(), Role.CONTROLLER, List.of(voters), _ -> 0);
+        int leaderId = metadata.controller().leaderId();
+        // Of two voters in one zone, the follower moves.
+        ReplicaPlacer placer = new ReplicaPlacer(
+                metadata.nodes().values(), Role.CONTROLLER, List.of(voters), nodeId -> nodeId == leaderId ? 0 : 1);
         int voterCount = Math.max(voters.size(), metadata.settings().replicationFactor());
-        GroupPlacement group = retarget(metadata.controller(), placer.repair(voters, voterCount));
+        GroupPlacement repaired = retarget(metadata.controller(), placer.repair(voters, voterCount));
+        GroupPlacement group = repaired.isMoving() ? repaired : retarget(repaired, placer.rebalance(voters));
         // Every cut waits for this leader, so it moves off a slow node, and for no other reason.
-        ClusterNode leader = metadata.nodes().get(group.leaderId());
+        ClusterNode leader = metadata.nodes().get(leaderId);
         return group.withPreferredLeader(group.targetVoters().stream()
                 .filter(nodeId -> leader != null && leader.slow() && metadata.isResponsive(nodeId))
                 .findFirst()

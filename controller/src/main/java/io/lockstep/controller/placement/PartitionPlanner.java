@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * share a socket write and a key has one owner in every index.
  */
 public final class PartitionPlanner {
-    private static final int MIN_AUTOMATIC_VIEW_REPLICAS = 2;
+    public static final int MIN_AUTOMATIC_VIEW_REPLICAS = 2;
 
     /** In rows per second and replica. Below about 2,500 pages per second, a further replica gains nothing. */
     private static final long MIN_BUSY_LOAD = 75_000;

@@ -66,6 +66,9 @@ final class CatalogLimits {
             throw createError(
                     "the cluster would maintain %d views and indexes".formatted(size.dataflowCount()), maxCount);
         }
+        if (growth.dataflowCount() > 0) {
+            PartitionLimits.checkDataflowCount(metadata.current(), size.dataflowCount());
+        }
     }
 
     /** Must precede the replacement of the current catalog by {@code next}. */
@@ -95,10 +98,14 @@ final class CatalogLimits {
     }
 
     private static Size measureCatalog(Catalog catalog) {
+        return new Size(countEncodedBytes(catalog), countDataflows(catalog));
+    }
+
+    static long countDataflows(Catalog catalog) {
         Stream<Integer> relationIds = Stream.concat(
                 catalog.views().stream().map(View::id),
                 catalog.indexes().stream().map(Index::relationId));
-        return new Size(countEncodedBytes(catalog), countDataflows(catalog, relationIds.distinct()));
+        return countDataflows(catalog, relationIds.distinct());
     }
 
     private static long countEncodedBytes(Catalog catalog) {
