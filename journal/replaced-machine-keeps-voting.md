@@ -26,8 +26,6 @@ an old disk image of the same machine, which must work.
 **Cost.** A restart waits for one more fsync on each peer, so a peer that cannot write at all no longer lets a replica recover. Each
 group adds its tokens, about 14 bytes per node, to a batch of heartbeats. Throughput was not measured.
 
-**Not covered.** An old machine that restarts and advertises the same address as its replacement takes the id back. The two never both
-count, but each takeover is a disk rollback.
-
 **Tests.** `DuplicateProcessTest` and `NodeIdentitySimulationTest`, which add duplicate processes to the random faults. Three schedules
 of `RestartRuleTest` now run without tokens, as among nodes of an earlier release, because fencing ends them before the step that they check.
+Each has a counterpart with tokens.

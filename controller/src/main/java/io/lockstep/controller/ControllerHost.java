@@ -1,10 +1,12 @@
 package io.lockstep.controller;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.controller.feed.ClusterIdentity;
 import io.lockstep.controller.feed.ClusterMember;
 import io.lockstep.controller.feed.FeedMessage;
+import io.lockstep.controller.leader.LeaderAnnouncement;
 import io.lockstep.controller.state.SequenceCheckpoint;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
@@ -26,6 +28,7 @@ import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -36,12 +39,19 @@ import org.slf4j.LoggerFactory;
 public final class ControllerHost {
     private static final long MEMBERSHIP_CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+    /** Spans two {@link LeaderAnnouncement}s and a reconnection. */
+    private static final long LISTENING_NANOS = MILLISECONDS.toNanos(1500);
+
     private final NodeRuntime runtime;
+    private final ClusterBootstrap bootstrap;
     private final SurvivorDiscovery discovery;
     private final ControllerReplica replica;
     private final SchemaRecorder schemaRecorder;
     private final ClusterMember member;
     private final RpcEndpoint rpc;
+
+    /** The controller's voters according to the best source before the metadata. */
+    private List<Integer> knownVoters;
 
     private ControllerHost(
             NodeRuntime runtime,
@@ -66,6 +76,7 @@ public final class ControllerHost {
         }
         ReplicationHost replication = replicationHosts.getFirst();
         this.runtime = runtime;
+        this.bootstrap = bootstrap;
         this.rpc = RpcEndpoint.bind(runtime.network(), Service.CONTROLLER.addressOn(runtime.nodeId()), this::onRequest);
         this.schemaRecorder = new SchemaRecorder(rpc.endpoint().loop(), runtime.disk());
         this.discovery = new SurvivorDiscovery(runtime, rpc, replicationHosts, bootstrap, descriptor, identity);
@@ -84,13 +95,15 @@ public final class ControllerHost {
             startSchemaRecorder(descriptor);
         });
         member.setIdentityListener(this::followPlacement);
-        // The controller must run before any metadata can arrive, so its first start relies on local knowledge.
-        List<Integer> voters = identity == null ? bootstrap.seedIds() : identity.controllerVoters();
-        if (voters.contains(runtime.nodeId())
-                || replication.listStoredGroupIds().contains(GroupPlacement.CONTROLLER_GROUP_ID)) {
-            startReplica(voters);
+        knownVoters = identity == null ? bootstrap.seedIds() : identity.controllerVoters();
+        boolean hasLog = replication.listStoredGroupIds().contains(GroupPlacement.CONTROLLER_GROUP_ID);
+        boolean isSoleVoter = knownVoters.equals(List.of(runtime.nodeId()));
+        // A sole voter, or seeds that are all empty, would continue without a cluster that has grown beyond them.
+        if (!bootstrap.acceptDataLoss() && (identity != null ? isSoleVoter : !hasLog && !isSoleVoter)) {
+            rpc.endpoint().loop().schedule(LISTENING_NANOS, () -> startFromLocalKnowledge(hasLog));
+        } else {
+            startFromLocalKnowledge(hasLog);
         }
-        scheduleMembershipCheck(voters);
     }
 
     /**
@@ -156,32 +169,66 @@ public final class ControllerHost {
         }
     }
 
+    /** The controller must run before any metadata can arrive. */
+    private void startFromLocalKnowledge(boolean hasLog) {
+        if (!member.hasJoined() && (hasLog || knownVoters.contains(runtime.nodeId()))) {
+            startReplica(replica.pollUnansweredQueries());
+        }
+        scheduleMembershipCheck();
+    }
+
     /** With an old disk or stale metadata this node may be a member without knowing it, and peers wait for its reply. */
-    private void scheduleMembershipCheck(List<Integer> storedVoters) {
+    private void scheduleMembershipCheck() {
         rpc.endpoint().loop().schedule(MEMBERSHIP_CHECK_INTERVAL_NANOS, () -> {
-            boolean queried = replica.pollUnansweredQuery();
+            List<Integer> queryingIds = replica.pollUnansweredQueries();
             if (member.hasJoined() && clusterView().isConnected()) {
                 followPlacement();
-            } else if (queried) {
-                startReplica(
-                        member.hasJoined()
-                                ? clusterView().metadata().controller().voters()
-                                : storedVoters);
+            } else if (!queryingIds.isEmpty()) {
+                startReplica(queryingIds);
             }
-            scheduleMembershipCheck(storedVoters);
+            scheduleMembershipCheck();
         });
     }
 
-    private void startReplica(List<Integer> knownVoters) {
-        if (member.hasJoined() || replica.isStarted()) {
-            replica.start(knownVoters, List.of());
+    /** {@code queryingIds} are the nodes that have taken this one for a member. */
+    private void startReplica(List<Integer> queryingIds) {
+        List<Integer> voters =
+                member.hasJoined() ? clusterView().metadata().controller().voters() : knownVoters;
+        if (member.hasJoined() || replica.isStarted() || !bootstrap.acceptDataLoss()) {
+            replica.start(
+                    voters,
+                    Stream.concat(voters.stream(), queryingIds.stream())
+                            .distinct()
+                            .toList());
             return;
         }
         discovery.discoverSurvivors(List.of(), survivors -> {
             List<Integer> holderIds = survivors.listHolderIds(GroupPlacement.CONTROLLER_GROUP_ID);
             member.addContactIds(holderIds);
-            replica.start(knownVoters, holderIds);
+            replica.start(voters, holderIds);
         });
+    }
+
+    private void prepareJoin(FeedMessage.Join join) {
+        NodeDescriptor node = join.descriptor();
+        if (join.clusterId() != 0) {
+            discovery.addNode(node.nodeId());
+        }
+        ClusterMetadata metadata = findMetadata();
+        ClusterNode registered = metadata == null ? null : metadata.nodes().get(node.nodeId());
+        // The replies must reach a replacement before the metadata has its address.
+        if (registered != null
+                && !registered.isLive()
+                && !registered.descriptor().peerAddress().equals(node.peerAddress())) {
+            runtime.network().redirectPeer(node.nodeId(), node.peerAddress());
+        }
+    }
+
+    private void onAnnouncement(LeaderAnnouncement announcement) {
+        announcement.hosts().forEach(member::addContact);
+        if (!bootstrap.acceptDataLoss()) {
+            knownVoters = announcement.voterIds();
+        }
     }
 
     private @Nullable ClusterMetadata findMetadata() {
@@ -209,12 +256,16 @@ public final class ControllerHost {
                     responder);
             return;
         }
+        if (request instanceof LeaderAnnouncement announcement) {
+            onAnnouncement(announcement);
+            return;
+        }
         if (request instanceof SequenceCheckpoint checkpoint) {
             schemaRecorder.recordCheckpoint(checkpoint);
             return;
         }
-        if (request instanceof FeedMessage.Join join && join.clusterId() != 0) {
-            discovery.addNode(sender.nodeId());
+        if (request instanceof FeedMessage.Join join) {
+            prepareJoin(join);
         }
         if (replica.handleAsLeader(sender, request, responder)) {
             return;

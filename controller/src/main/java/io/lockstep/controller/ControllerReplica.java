@@ -80,7 +80,7 @@ final class ControllerReplica implements StateMachine {
         }
     }
 
-    /** A forced recovery also waits for the replicas on {@code holderIds}. */
+    /** A forced recovery, or a log without other members, also waits for the replicas on {@code holderIds}. */
     void start(List<Integer> knownVoters, List<Integer> holderIds) {
         if (group == null) {
             group = replication.addGroup(
@@ -97,12 +97,12 @@ final class ControllerReplica implements StateMachine {
         return state == null ? null : state.metadata();
     }
 
-    boolean pollUnansweredQuery() {
-        return replication.pollUnansweredQuery(GroupPlacement.CONTROLLER_GROUP_ID);
+    List<Integer> pollUnansweredQueries() {
+        return replication.pollUnansweredQueries(GroupPlacement.CONTROLLER_GROUP_ID);
     }
 
     void stop() {
-        if (group != null) {
+        if (group != null || replication.listStoredGroupIds().contains(GroupPlacement.CONTROLLER_GROUP_ID)) {
             onLeadershipLost();
             replication.removeGroup(GroupPlacement.CONTROLLER_GROUP_ID);
             group = null;

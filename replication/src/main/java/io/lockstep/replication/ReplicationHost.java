@@ -23,7 +23,8 @@ public interface ReplicationHost {
 
     /**
      * Starts a replica whose forced recovery also needs the replies of {@code requiredNodeIds}. That has no quorum
-     * that intersects later memberships, so it must ask every survivor that may have become a voter.
+     * that intersects later memberships, so it must ask every survivor that may have become a voter. The same holds
+     * for a replica whose log names no other member.
      */
     ReplicatedGroup addGroup(
             int groupId,
@@ -56,8 +57,8 @@ public interface ReplicationHost {
     /** Describes the logs here that are not empty, whether or not their groups are added. */
     List<StoredLog> listStoredLogs();
 
-    /** Returns whether, since the last call, a restarting peer has queried a group that is not added here. */
-    boolean pollUnansweredQuery(int groupId);
+    /** Returns the restarting peers that, since the last call, have queried {@code groupId} while it was not added here. */
+    List<Integer> pollUnansweredQueries(int groupId);
 
     /** Returns false while the disk lags or is almost full. Refuse client writes then; {@code propose} never does. */
     boolean hasWriteCapacity();

@@ -11,5 +11,10 @@ public interface Network {
     /** Records the {@code host:port} of a peer. Seeds, and nodes that connect to this one, are known already. */
     void setPeerAddress(int nodeId, String hostAndPort);
 
+    /** Like {@link #setPeerAddress}, and also leaves the process at any other address, which may hang without disconnecting. */
+    default void redirectPeer(int nodeId, String hostAndPort) {
+        setPeerAddress(nodeId, hostAndPort);
+    }
+
     PeerAdmission getAdmission();
 }

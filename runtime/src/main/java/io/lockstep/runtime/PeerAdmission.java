@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ public final class PeerAdmission {
     private List<Integer> seedIds = List.of();
     private Consumer<String> onRefused = _ -> {};
     private Runnable changeListener = () -> {};
+    private BiConsumer<Integer, String> moveListener = (_, _) -> {};
     private long clusterId = NO_CLUSTER;
 
     PeerAdmission(int nodeId) {
@@ -60,6 +62,11 @@ public final class PeerAdmission {
         changeListener = listener;
     }
 
+    /** {@code listener} gets the id and the new address of a node whose registered address changes. */
+    public synchronized void setMoveListener(BiConsumer<Integer, String> listener) {
+        moveListener = listener;
+    }
+
     /** Sets the cluster of this process, unless it has one. */
     public synchronized void adoptClusterId(long id) {
         if (clusterId == NO_CLUSTER) {
@@ -71,6 +78,9 @@ public final class PeerAdmission {
     /** The {@code registration} of this node's own id must be that of this data directory. */
     public synchronized void recordRegistration(int registeredNodeId, Registration registration) {
         Registration previous = registrations.put(registeredNodeId, registration);
+        if (registration.supersedes(previous)) {
+            moveListener.accept(registeredNodeId, registration.peerAddress());
+        }
         if (previous == null || registration.supersedes(previous)) {
             changeListener.run();
         }

@@ -40,7 +40,7 @@ class ElasticityIT {
     void clusterChangesShapeUnderCheckedTraffic() throws Exception {
         createSchema();
         Thread.ofPlatform().daemon().start(traffic);
-        Process addedNode = startAddedNode();
+        Process addedNode = cluster.startExtraProcess(ADDED_NODE_ID, ADDED_NODE_ID);
         try {
             waitUntil(
                     "SELECT count(*) = 1 FROM lockstep.nodes WHERE node_id = 3 AND state = 'up' AND hosted_roles LIKE '%shard%view%'");
@@ -81,23 +81,6 @@ class ElasticityIT {
                 "INSERT INTO accounts SELECT n, 1 FROM generate_series(0, " + (ACCOUNT_COUNT - 1) + ") n",
                 "CREATE MATERIALIZED VIEW history AS SELECT account_id, e.id, weight FROM events e JOIN accounts a ON a.id = account_id",
                 "CREATE MATERIALIZED VIEW totals AS SELECT account_id, sum(weight) AS total FROM history GROUP BY 1");
-    }
-
-    private Process startAddedNode() throws IOException {
-        int port = cluster.getSqlPort(3 * ADDED_NODE_ID);
-        ProcessBuilder builder = new ProcessBuilder(
-                Commands.PROJECT_ROOT.resolve("bin/lockstep").toString(),
-                "node",
-                "--config=" + cluster.directory().resolve("node-0.properties"),
-                "--node-id=" + ADDED_NODE_ID,
-                "--data-dir=" + cluster.getDataDirectory(ADDED_NODE_ID),
-                "--sql-port=" + port,
-                "--peer-port=" + (port + 1),
-                "--http-port=" + (port + 2));
-        builder.environment().put("LOCKSTEP_SKIP_BUILD", "1");
-        return builder.redirectErrorStream(true)
-                .redirectOutput(cluster.directory().resolve("node-3.log").toFile())
-                .start();
     }
 
     /** Only a lost connection is retried; any other error or a wrong answer fails the test. */

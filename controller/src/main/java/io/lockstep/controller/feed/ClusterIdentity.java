@@ -1,7 +1,5 @@
 package io.lockstep.controller.feed;
 
-import static java.util.Objects.requireNonNull;
-
 import io.lockstep.controller.state.HistoryRestart;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.NodeDescriptor;
@@ -32,14 +30,11 @@ public record ClusterIdentity(
     private static final String FILE_NAME = "identity";
 
     static ClusterIdentity create(NodeDescriptor node, ClusterMetadata metadata) {
-        List<NodeDescriptor> hosts = metadata.controller().hostNodeIds().stream()
-                .map(hostId -> requireNonNull(metadata.nodes().get(hostId)).descriptor())
-                .toList();
         return new ClusterIdentity(
                 metadata.clusterId(),
                 node.nodeId(),
                 metadata.controller().voters(),
-                hosts,
+                metadata.listControllerHosts(),
                 node.peerAddress(),
                 metadata.version(),
                 HistoryRestart.getHistoryNumber(metadata));

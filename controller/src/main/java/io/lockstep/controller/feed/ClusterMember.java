@@ -171,7 +171,8 @@ public final class ClusterMember {
                         storedIdentity == null ? 0 : storedIdentity.historyNumber()));
     }
 
-    private void addContact(NodeDescriptor contact) {
+    /** Also sends joins to {@code contact}. */
+    public void addContact(NodeDescriptor contact) {
         if (contactNodeIds.add(contact.nodeId())) {
             runtime.network().setPeerAddress(contact.nodeId(), contact.peerAddress());
         }

@@ -18,6 +18,7 @@ import io.lockstep.controller.state.ControllerState;
 import io.lockstep.controller.state.HistoryRestart;
 import io.lockstep.controller.state.MetadataDelta;
 import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.cluster.ControllerMessage;
@@ -31,6 +32,7 @@ import io.lockstep.runtime.PeerAdmission;
 import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.runtime.work.TaskOwner;
+import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,6 +57,7 @@ public final class ControllerLeader {
     private final FeedPublisher publisher;
     private final NodeTracker nodes;
     private final SlowNodeDetector slowNodes;
+    private final DuplicateProcessDetector duplicates;
     private final GroupTracker groups;
     private final SessionResources sessions;
 
@@ -96,6 +99,7 @@ public final class ControllerLeader {
                 committed.cuts()::findCut,
                 backlogMonitor::backlog);
         slowNodes = new SlowNodeDetector(draft.metadata(), nodes);
+        duplicates = new DuplicateProcessDetector(draft, nodes);
         groups = new GroupTracker(draft.metadata(), nodes);
         sessions = new SessionResources(draft, nodes);
         DataflowPlacer placer = new DataflowPlacer(draft, nodes, health);
@@ -210,6 +214,7 @@ public final class ControllerLeader {
     private void runMaintenance() {
         slowNodes.updateNodes(MAINTENANCE_INTERVAL_NANOS);
         groups.updatePlacement();
+        contactSilentNodes();
         sessions.releaseOrphans();
         deadlocks.removeExpiredWaits();
         tentativeChanges.revertOrphans();
@@ -217,6 +222,16 @@ public final class ControllerLeader {
         supervisor.superviseDataflows();
         retention.advanceRetainedCut();
         draft.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+    }
+
+    private void contactSilentNodes() {
+        ClusterMetadata metadata = committed.metadata();
+        if (metadata.catalog().featureVersion() >= FeatureVersion.LEADER_ANNOUNCEMENTS) {
+            metadata.nodes().keySet().stream()
+                    .filter(nodeId -> nodes.getSilenceNanos(nodeId) >= MAINTENANCE_INTERVAL_NANOS)
+                    .forEach(nodeId ->
+                            endpoint.send(Service.CONTROLLER.addressOn(nodeId), LeaderAnnouncement.create(metadata)));
+        }
     }
 
     private void measureBacklog() {
@@ -239,7 +254,13 @@ public final class ControllerLeader {
 
     private void admitNode(FeedMessage.Join join) {
         int nodeId = join.descriptor().nodeId();
-        String reason = findRefusalReason(join);
+        DuplicateProcessDetector.Verdict verdict = duplicates.classifyJoin(join);
+        if (verdict == DuplicateProcessDetector.Verdict.UNDECIDED) {
+            return;
+        }
+        String reason = verdict == DuplicateProcessDetector.Verdict.DUPLICATE
+                ? PeerAdmission.describeReplacement(nodeId, join.descriptor().peerAddress())
+                : findRefusalReason(join);
         if (reason != null) {
             endpoint.send(
                     Service.CLUSTER_FEED.addressOn(nodeId), new FeedMessage.JoinRefused(join.incarnation(), reason));

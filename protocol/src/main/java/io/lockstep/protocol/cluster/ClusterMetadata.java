@@ -1,5 +1,6 @@
 package io.lockstep.protocol.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
@@ -56,6 +57,12 @@ public record ClusterMetadata(
     public long getDefaultCutIntervalNanos() {
         return PacingPolicy.forCluster(nodes.size(), settings.projectorPartitions())
                 .cutIntervalNanos();
+    }
+
+    public List<NodeDescriptor> listControllerHosts() {
+        return controller.hostNodeIds().stream()
+                .map(hostId -> requireNonNull(nodes.get(hostId)).descriptor())
+                .toList();
     }
 
     public List<Integer> listShardHostIds() {

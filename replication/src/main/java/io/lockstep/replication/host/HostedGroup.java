@@ -80,6 +80,11 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         this.snapshotReceiver = new SnapshotReceiver(host, state, log, replica, stateMachine, applier);
     }
 
+    /** Such a log names no peer that could tell that it is from an old disk. */
+    boolean isSoleMember() {
+        return log.lastIndex() > 0 && state.latestMembership().listNodeIds().equals(List.of(host.nodeId()));
+    }
+
     void start(List<Integer> requiredNodeIds) {
         log.setOwner(this);
         boolean logHoldsState = state.markCommitted(applier.appliedPosition());

@@ -3,6 +3,8 @@ package io.lockstep.replication.host;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
@@ -61,7 +63,7 @@ public final class RaftHost implements ReplicationHost {
     private final Int2ObjectMap<HostedGroup> groups = new Int2ObjectLinkedOpenHashMap<>();
     private final Map<Integer, Long> voterTerms = new ConcurrentHashMap<>();
     private final Queue<HostedGroup> changedGroups = new ArrayDeque<>();
-    private final IntSet unansweredGroupIds = new IntOpenHashSet();
+    private final SetMultimap<Integer, Integer> unansweredSenderIdsByGroupId = TreeMultimap.create();
     private final IntSet joiningGroupIds = new IntOpenHashSet();
     private final Semaphore snapshotPermits = new Semaphore(MAX_CONCURRENT_SNAPSHOT_INSTALLS);
     private final Queue<Runnable> roundStartTasks = new ArrayDeque<>();
@@ -129,7 +131,8 @@ public final class RaftHost implements ReplicationHost {
         } else {
             caughtUp = false;
         }
-        group.start(options.acceptDataLoss() && !recoveryFinished ? requiredNodeIds : List.of());
+        boolean isForced = options.acceptDataLoss() && !recoveryFinished;
+        group.start(isForced || group.isSoleMember() ? requiredNodeIds : List.of());
         return group;
     }
 
@@ -174,8 +177,8 @@ public final class RaftHost implements ReplicationHost {
     }
 
     @Override
-    public boolean pollUnansweredQuery(int groupId) {
-        return unansweredGroupIds.remove(groupId);
+    public List<Integer> pollUnansweredQueries(int groupId) {
+        return List.copyOf(unansweredSenderIdsByGroupId.removeAll(groupId));
     }
 
     @Override
@@ -325,7 +328,7 @@ public final class RaftHost implements ReplicationHost {
                 group.onMessage(
                         sender.nodeId(), batch.tokensByGroupId().getOrDefault(message.groupId(), List.of()), message);
             } else if (message instanceof RecoveryQuery) {
-                unansweredGroupIds.add(message.groupId());
+                unansweredSenderIdsByGroupId.put(message.groupId(), sender.nodeId());
             }
         }
         if (hasEntries) {

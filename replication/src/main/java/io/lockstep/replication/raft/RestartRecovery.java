@@ -163,6 +163,7 @@ final class RestartRecovery {
                 && log.durableIndex() >= log.baseIndex()
                 && log.getPosition(log.durableIndex()).isAtLeast(floor)) {
             complete = true;
+            requiredNodeIds = List.of();
             querying = false;
             log.markRepaired();
         }

@@ -22,6 +22,9 @@ public final class FeatureVersion {
     /** Corrects regular expressions, numeric roots, powers and logarithms, and truncating casts to {@code char(n)}. */
     public static final int CORRECTED_FUNCTIONS = 2;
 
+    /** The controller's leader contacts the nodes that are silent. */
+    public static final int LEADER_ANNOUNCEMENTS = 2;
+
     /** The controller sends its sequence counters to the shard nodes. */
     public static final int SEQUENCE_CHECKPOINTS = 2;
 

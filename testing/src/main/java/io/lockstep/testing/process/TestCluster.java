@@ -111,6 +111,25 @@ public final class TestCluster implements AutoCloseable {
         }
     }
 
+    /** Starts {@code nodeId} with the directory and ports of {@code machineIndex}, which is 3 or more. The caller ends it. */
+    public Process startExtraProcess(int nodeId, int machineIndex) throws IOException {
+        int port = getSqlPort(3 * machineIndex);
+        ProcessBuilder builder = new ProcessBuilder(
+                Commands.PROJECT_ROOT.resolve("bin/lockstep").toString(),
+                "node",
+                "--config=" + directory.resolve("node-0.properties"),
+                "--node-id=" + nodeId,
+                "--data-dir=" + getDataDirectory(machineIndex),
+                "--sql-port=" + port,
+                "--peer-port=" + (port + 1),
+                "--http-port=" + (port + 2));
+        builder.environment().put("LOCKSTEP_SKIP_BUILD", "1");
+        return builder.redirectErrorStream(true)
+                .redirectOutput(
+                        directory.resolve("node-" + machineIndex + ".log").toFile())
+                .start();
+    }
+
     public void stop() {
         runClusterCommand("stop");
     }

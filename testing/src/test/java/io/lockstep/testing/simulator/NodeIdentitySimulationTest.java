@@ -7,22 +7,20 @@ import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.simulation.SeedRunner;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
-import io.lockstep.testing.KnownBug;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Processes that must not take part in a cluster, although they have its secret. */
 class NodeIdentitySimulationTest {
     private static final ClusterSettings SETTINGS = new ClusterSettings(4, 3, 1, 0, 1, 2, 300);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
-
-    @RegisterExtension
-    final KnownBug knownBug = new KnownBug();
 
     @Test
     void seedWithTheDirectoryOfAnotherClusterStopsAndChangesNothing() {
@@ -33,7 +31,7 @@ class NodeIdentitySimulationTest {
                 other.startNodesAndWait();
             }
             SimulatedCluster cluster = startCluster(seed);
-            IntStream.range(0, 50).forEach(id -> cluster.executeSql(0, "INSERT INTO orders VALUES (" + id + ")"));
+            insertOrders(cluster, 0, 50);
             int nodeId = (int) (seed % 3);
             SimulatedNode node = cluster.simulation().node(nodeId);
             node.crash();
@@ -81,11 +79,103 @@ class NodeIdentitySimulationTest {
     }
 
     @Test
-    void emptySoleSeedRejoinsItsCluster() throws IOException {
+    void replacedMachineDoesNotDisplaceARunningReplacementAtItsAddress() {
+        runSeeds(seed -> {
+            SimulatedCluster cluster = startCluster(seed);
+            cluster.useStableAddresses();
+            Simulation simulation = cluster.simulation();
+            SimulatedNode replaced = simulation.replaceNode(2);
+            replaced.crash();
+            cluster.startNodesAndWait();
+            simulation.runFor(TIMEOUT);
+
+            simulation.network().connectReplacedNode(2, List.of(0, 1));
+            cluster.startProcess(replaced);
+            assertThat(cluster.waitForHalt(replaced)).hasMessageContaining("node 2 was replaced");
+
+            simulation.runFor(TIMEOUT);
+            assertOrderCount(cluster, 0);
+        });
+    }
+
+    /** With {@code restartsAllNodes}, no leader exists when the old disk starts. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void diskOfAOneNodeClusterCatchesUp(boolean restartsAllNodes) {
+        runSeeds(seed -> {
+            Simulation simulation = new Simulation(seed);
+            SimulatedCluster cluster = new SimulatedCluster(simulation, 1, SETTINGS);
+            useSoleSeed(cluster);
+            cluster.startNodesAndWait();
+            cluster.executeSql(0, "CREATE TABLE orders (id int PRIMARY KEY)");
+            simulation.node(0).crash();
+            SimulatedNode.StorageImage oldImage = simulation.node(0).captureStorage();
+            List.of(1, 2).forEach(cluster::addEmptyNode);
+            cluster.startNodesAndWait();
+            simulation.runFor(TIMEOUT);
+            insertOrders(cluster, 0, 20);
+
+            (restartsAllNodes ? cluster.nodeIds() : List.of(0))
+                    .forEach(id -> simulation.node(id).crash());
+            simulation.node(0).restoreStorage(oldImage);
+            cluster.startNodesAndWait();
+
+            insertOrders(cluster, 20, 40);
+            assertOrderCount(cluster, 40);
+        });
+    }
+
+    @Test
+    void diskOfUnreplicatedShardsCatchesUp() {
+        runSeeds(seed -> {
+            Simulation simulation = new Simulation(seed);
+            SimulatedCluster cluster =
+                    new SimulatedCluster(simulation, 3, SETTINGS.withSetting("replication_factor", 1));
+            cluster.startNodesAndWait();
+            cluster.executeSql(0, "CREATE TABLE orders (id int PRIMARY KEY)");
+            simulation.node(0).crash();
+            SimulatedNode.StorageImage oldImage = simulation.node(0).captureStorage();
+            cluster.startNodesAndWait();
+            cluster.executeSql(0, "ALTER SYSTEM SET replication_factor = 3");
+            simulation.runFor(TIMEOUT);
+            insertOrders(cluster, 0, 20);
+
+            simulation.node(0).crash();
+            simulation.node(0).restoreStorage(oldImage);
+            cluster.startNodesAndWait();
+
+            insertOrders(cluster, 20, 40);
+            assertOrderCount(cluster, 40);
+        });
+    }
+
+    @Test
+    void emptiedSeedsJoinTheVotersThatSucceededThem() {
+        runSeeds(seed -> {
+            Simulation simulation = new Simulation(seed);
+            SimulatedCluster cluster = new SimulatedCluster(simulation, 6, SETTINGS);
+            cluster.startNodesAndWait();
+            cluster.executeSql(0, "CREATE TABLE orders (id int PRIMARY KEY)");
+            insertOrders(cluster, 0, 20);
+            IntStream.range(0, 3).forEach(id -> cluster.executeSql(3, "ALTER SYSTEM SET drain_node = " + id));
+            simulation.runFor(TIMEOUT);
+
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                simulation.node(nodeId).crash();
+                simulation.node(nodeId).restoreStorage(SimulatedNode.StorageImage.EMPTY);
+            }
+            simulation.runFor(Duration.ofSeconds(5));
+            cluster.startNodesAndWait();
+
+            assertOrderCount(cluster, 20);
+        });
+    }
+
+    @Test
+    void emptySoleSeedRejoinsItsCluster() {
         Simulation simulation = new Simulation(1);
         SimulatedCluster cluster = new SimulatedCluster(simulation, 3, SETTINGS);
-        cluster.useSoleSeed();
-        simulation.node(0).disk().open(ClusterBootstrap.CREATION_MARKER).close();
+        useSoleSeed(cluster);
         try (var _ = SimulationLogFilter.install()) {
             cluster.startNodesAndWait();
             cluster.executeSql(0, "CREATE TABLE orders (id int PRIMARY KEY)");
@@ -105,11 +195,10 @@ class NodeIdentitySimulationTest {
     }
 
     @Test
-    void emptySoleSeedRejoinsAfterItWasDeclaredDead() throws IOException {
+    void emptySoleSeedRejoinsAfterItWasDeclaredDead() {
         Simulation simulation = new Simulation(1);
         SimulatedCluster cluster = new SimulatedCluster(simulation, 4, SETTINGS);
-        cluster.useSoleSeed();
-        simulation.node(0).disk().open(ClusterBootstrap.CREATION_MARKER).close();
+        useSoleSeed(cluster);
         try (var _ = SimulationLogFilter.install()) {
             cluster.startNodesAndWait();
             cluster.executeSql(0, "ALTER SYSTEM SET dead_node_timeout_seconds = 10");
@@ -120,7 +209,6 @@ class NodeIdentitySimulationTest {
             cluster.startNode(0);
             simulation.runFor(TIMEOUT.multipliedBy(2));
 
-            knownBug.expectFailure("the seed accepts clients");
             assertThat(cluster.acceptsClients(0)).as("the seed accepts clients").isTrue();
         }
     }
@@ -135,6 +223,31 @@ class NodeIdentitySimulationTest {
         cluster.startNodesAndWait();
         cluster.executeSql(0, "CREATE TABLE orders (id int PRIMARY KEY)");
         return cluster;
+    }
+
+    private static void useSoleSeed(SimulatedCluster cluster) {
+        cluster.useSoleSeed();
+        try {
+            cluster.simulation()
+                    .node(0)
+                    .disk()
+                    .open(ClusterBootstrap.CREATION_MARKER)
+                    .close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void insertOrders(SimulatedCluster cluster, int firstId, int endId) {
+        IntStream.range(firstId, endId).forEach(id -> cluster.executeSql(0, "INSERT INTO orders VALUES (" + id + ")"));
+    }
+
+    private static void assertOrderCount(SimulatedCluster cluster, int expectedCount) {
+        for (int nodeId : cluster.nodeIds()) {
+            assertThat(cluster.executeSql(nodeId, "SELECT count(*) FROM orders"))
+                    .as("the rows on node %s", nodeId)
+                    .containsExactly(String.valueOf(expectedCount));
+        }
     }
 
     private static void runSeeds(LongConsumer scenario) {

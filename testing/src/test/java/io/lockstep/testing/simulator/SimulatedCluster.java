@@ -45,6 +45,7 @@ public final class SimulatedCluster {
     private final Simulation simulation;
     private List<Integer> nodeIds;
     private boolean hasSoleSeed;
+    private boolean hasStableAddresses;
     private final ClusterSettings settings;
     private ReplicationOptions replication;
     private List<Integer> survivingNodeIds = List.of();
@@ -155,7 +156,7 @@ public final class SimulatedCluster {
 
     Node startProcess(SimulatedNode machine) {
         int nodeId = machine.nodeId();
-        String host = machine.getHostName();
+        String host = hasStableAddresses ? "node" + nodeId + ".invalid" : machine.getHostName();
         // The count is fixed for a disk, and differs among nodes.
         int shardLaneCount = 1 + nodeId * settings.shardCount() % 3;
         NodeDescriptor descriptor = new NodeDescriptor(
@@ -224,6 +225,11 @@ public final class SimulatedCluster {
     /** Makes later starts pass {@code --surviving-nodes}. */
     void setSurvivingNodeIds(List<Integer> ids) {
         survivingNodeIds = ids;
+    }
+
+    /** Makes a replacement advertise the address of the machine that it replaces. */
+    void useStableAddresses() {
+        hasStableAddresses = true;
     }
 
     /** Makes node 0 the only seed and the only initial node. */

@@ -104,7 +104,8 @@ final class PeerAcceptor extends SimpleChannelInboundHandler<ByteBuf> {
         Sockets.send(channel, PeerProtocol.createFrame(channel.alloc(), reply, 0, reply.length));
         Introduction introduction = Objects.requireNonNullElse(transcript.introduction(), Introduction.NONE);
         boolean isAtKnownAddress = transcript.dialerAddress().equals(network.findPeerAddress(transcript.dialerId()));
-        if (!network.tryAdmitPeer(channel, transcript.dialerId(), introduction, isAtKnownAddress)) {
+        if (!network.tryAdmitPeer(
+                channel, transcript.dialerId(), transcript.dialerAddress(), introduction, isAtKnownAddress)) {
             return;
         }
         network.setPeerAddress(transcript.dialerId(), transcript.dialerAddress());

@@ -22,16 +22,18 @@ final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
     private final PeerNetwork network;
     private final PeerSettings settings;
     private final int peerId;
+    private final String peerAddress;
     private final int lane;
     private final Runnable onAuthenticated;
     private boolean usesTls;
     private int version;
     private @Nullable Hello hello;
 
-    PeerDialer(PeerNetwork network, int peerId, int lane, Runnable onAuthenticated) {
+    PeerDialer(PeerNetwork network, int peerId, String peerAddress, int lane, Runnable onAuthenticated) {
         this.network = network;
         this.settings = network.settings();
         this.peerId = peerId;
+        this.peerAddress = peerAddress;
         this.lane = lane;
         this.onAuthenticated = onAuthenticated;
     }
@@ -72,7 +74,7 @@ final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
         }
         Introduction introduction =
                 hasIntroduction ? PeerProtocol.INTRODUCTION_CODEC.decode(welcome.introduction()) : Introduction.NONE;
-        if (network.tryAdmitPeer(context.channel(), peerId, introduction, /* isAtKnownAddress= */ true)) {
+        if (network.tryAdmitPeer(context.channel(), peerId, peerAddress, introduction, /* isAtKnownAddress= */ true)) {
             context.pipeline().replace(this, null, new PeerReceiver(network, peerId));
             context.pipeline().remove(LengthFieldBasedFrameDecoder.class);
             onAuthenticated.run();

@@ -179,7 +179,7 @@ final class PeerLink {
             timeout.cancel();
             delayDialing();
         };
-        dialed.pipeline().addLast(new PeerDialer(network, peerId, lane, () -> {
+        dialed.pipeline().addLast(new PeerDialer(network, peerId, peerAddress, lane, () -> {
             timeout.cancel();
             dialed.closeFuture().removeListener(onFailed);
             isDialing = false;

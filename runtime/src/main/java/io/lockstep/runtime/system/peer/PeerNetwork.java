@@ -39,7 +39,7 @@ public final class PeerNetwork extends AbstractNetwork {
 
     record Metrics(Counter sentFrames, Counter sentBytes, Counter droppedMessages) {}
 
-    private record AdmittedPeer(int nodeId, Introduction introduction) {}
+    private record AdmittedPeer(int nodeId, String address, Introduction introduction) {}
 
     private final PeerSettings settings;
     private final List<SystemEventLoop> loops;
@@ -72,6 +72,7 @@ public final class PeerNetwork extends AbstractNetwork {
                 registry.counter("lockstep.peer.dropped.messages"));
         loops.forEach(_ -> links.add(new Long2ObjectOpenHashMap<>()));
         getAdmission().setChangeListener(this::scheduleAdmissionCheck);
+        getAdmission().setMoveListener(this::redirectPeer);
     }
 
     public PeerSettings settings() {
@@ -109,6 +110,16 @@ public final class PeerNetwork extends AbstractNetwork {
     @Override
     public void setPeerAddress(int nodeId, String hostAndPort) {
         peerAddresses.put(nodeId, hostAndPort);
+    }
+
+    @Override
+    public void redirectPeer(int nodeId, String hostAndPort) {
+        setPeerAddress(nodeId, hostAndPort);
+        loop(0).execute(() -> admittedPeers.forEach((channel, peer) -> {
+            if (peer.nodeId() == nodeId && !peer.address().equals(hostAndPort)) {
+                Sockets.close(channel);
+            }
+        }));
     }
 
     /** Starts TLS on {@code channel}. The signatures and the key agreement run outside its event loop. */
@@ -152,9 +163,10 @@ public final class PeerNetwork extends AbstractNetwork {
     }
 
     /** Closes {@code channel} if {@link #getAdmission} refuses its peer, now or later. Returns whether it stays open. */
-    boolean tryAdmitPeer(Channel channel, int peerId, Introduction introduction, boolean isAtKnownAddress) {
+    boolean tryAdmitPeer(
+            Channel channel, int peerId, String peerAddress, Introduction introduction, boolean isAtKnownAddress) {
         getAdmission().receiveIntroduction(peerId, introduction, isAtKnownAddress);
-        AdmittedPeer peer = new AdmittedPeer(peerId, introduction);
+        AdmittedPeer peer = new AdmittedPeer(peerId, peerAddress, introduction);
         admittedPeers.put(channel, peer);
         channel.closeFuture().addListener(_ -> admittedPeers.remove(channel));
         return checkAdmission(channel, peer);
