@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +102,13 @@ public final class RowParticipant implements Participant {
         return keys.stream().anyMatch(key -> key.hasWrites);
     }
 
+    public Set<ByteKey> findWrittenKeys() {
+        return keys.stream()
+                .filter(key -> key.hasWrites)
+                .map(key -> key.shardKey)
+                .collect(Collectors.toSet());
+    }
+
     public IntSet getUsedTableIds() {
         return usedTableIds;
     }
@@ -154,6 +162,11 @@ public final class RowParticipant implements Participant {
             unsentBytes += callBytes;
             totalBytes += callBytes;
         }
+    }
+
+    /** Confirms that every key is still locked. Requires a flush. */
+    LoopFuture<Void> confirmLocks() {
+        return keys.isEmpty() ? LoopFuture.DONE : runStatements(keys);
     }
 
     /** Unlocks those of {@code shardKeys} that have no writes. All must have been added after the last savepoint. */

@@ -162,6 +162,18 @@ public final class TransactionCoordinator {
         }
     }
 
+    /**
+     * Precedes batches that commit outside this transaction. Its own writes stay uncommitted, unless the batches need its
+     * DDL committed, or they belong to an earlier part of a script.
+     */
+    public LoopFuture<Void> prepareBulkWrite() {
+        if (schema.hasDependentWrites() || rows.isDetachable()) {
+            return commitWritesEarly();
+        }
+        savepoints.clear();
+        return rows.flush().thenCompose(_ -> rows.confirmLocks());
+    }
+
     /** Records that rows were committed ahead of this transaction, so that a rollback warns about them. */
     public void recordEarlyRowCommit() {
         hasCommittedRows = true;

@@ -11,6 +11,7 @@ import io.lockstep.gateway.transaction.PartialCommits;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.shard.ParameterBatch;
 import io.lockstep.protocol.shard.ShardPlan;
+import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Commits a stream of rows in batches per shard. Shards are written concurrently, but each gets its batches one at a
- * time, so the rows of one key are applied in order.
+ * time, so the rows of one key are applied in order. They share a batch if they are {@link HeldRows} or consecutive.
  */
 final class BulkWriter {
 
@@ -48,14 +49,18 @@ final class BulkWriter {
     private final BatchWindow window;
     private final long maxRunBytes;
     private final long maxPendingBytes;
+    private @Nullable HeldRows heldRows;
     private ShardPlan plan;
     private long committedRowCount;
     private long pendingBytes;
     private @Nullable SqlError error;
     private LoopFuture<Void> nextReply = new LoopFuture<>();
 
-    /** Consecutive rows of one shard key value stay in one batch until it has {@code maxRunBytes}. */
-    BulkWriter(Session session, PreparedWrite write, byte[] parameters, long maxRunBytes) {
+    /**
+     * Creates a writer that holds back up to {@code maxHeldBytes} of its first rows. Later, consecutive rows of one shard
+     * key value stay in one batch until it has {@code maxRunBytes}.
+     */
+    BulkWriter(Session session, PreparedWrite write, byte[] parameters, long maxHeldBytes, long maxRunBytes) {
         this.maxRunBytes = maxRunBytes;
         this.session = session;
         this.write = write;
@@ -69,6 +74,7 @@ final class BulkWriter {
                 2L
                         * (MAX_QUEUED_BATCHES + openBatches.length)
                         * session.lane().resources().tuning().bulkBatchBytes());
+        this.heldRows = new HeldRows(openBatches.length, maxHeldBytes);
         this.plan = write.shardPlan();
     }
 
@@ -77,6 +83,11 @@ final class BulkWriter {
     }
 
     LoopFuture<Void> addRow(byte[] shardKey, byte[] row, int offset, int length) {
+        if (heldRows != null && heldRows.hasCapacity(length) && !isMemoryScarce(heldRows.sizeBytes())) {
+            heldRows.addRow(shardKey, row, offset, length);
+            return LoopFuture.DONE;
+        }
+        batchHeldRows();
         int shardId = KeyCodec.partitionOf(shardKey, openBatches.length);
         ParameterBatch batch = openBatches[shardId];
         if (batch != null
@@ -93,7 +104,27 @@ final class BulkWriter {
 
     /** Returns the size of the rows that have been added and not answered. */
     long pendingBytes() {
-        return pendingBytes;
+        return pendingBytes + (heldRows == null ? 0 : heldRows.sizeBytes());
+    }
+
+    private void batchHeldRows() {
+        if (heldRows == null) {
+            return;
+        }
+        List<List<ParameterBatch>> batchesByShardId =
+                heldRows.createBatches(session.lane().resources().tuning().bulkBatchBytes());
+        heldRows = null;
+        for (int shardId = 0; shardId < openBatches.length; shardId++) {
+            for (ParameterBatch batch : batchesByShardId.get(shardId)) {
+                sealBatch(shardId);
+                openBatches[shardId] = batch;
+                pendingBytes += batch.sizeBytes();
+            }
+        }
+    }
+
+    private boolean isMemoryScarce(long bufferBytes) {
+        return pendingBytes() > MIN_FLUSH_BYTES && session.connection().memory().isScarce(bufferBytes);
     }
 
     /** Waits for all pending rows if they are wide, or if the node is short of memory. */
@@ -101,14 +132,11 @@ final class BulkWriter {
         long previousBytes = batch.sizeBytes();
         batch.add(shardKey, row, offset, length);
         pendingBytes += batch.sizeBytes() - previousBytes;
-        return pendingBytes > maxPendingBytes
-                        || (pendingBytes > MIN_FLUSH_BYTES
-                                && session.connection().memory().isScarce(batch.sizeBytes()))
-                ? finish()
-                : LoopFuture.DONE;
+        return pendingBytes > maxPendingBytes || isMemoryScarce(batch.sizeBytes()) ? finish() : LoopFuture.DONE;
     }
 
     LoopFuture<Void> finish() {
+        batchHeldRows();
         IntStream.range(0, openBatches.length).forEach(this::sealBatch);
         return awaitRepliesWhile(() -> !busyShards.isEmpty());
     }
@@ -171,7 +199,10 @@ final class BulkWriter {
                 completeBatch(batch, null);
                 return;
             }
-            if (failure == null || !isRetryable(failure) || attempt == MAX_ATTEMPT_COUNT || error != null) {
+            if (failure == null
+                    || !isRetryable(batch, result, failure)
+                    || attempt == MAX_ATTEMPT_COUNT
+                    || error != null) {
                 completeBatch(batch, failure);
                 return;
             }
@@ -229,8 +260,14 @@ final class BulkWriter {
         reply.complete(null);
     }
 
-    private static boolean isRetryable(SqlError failure) {
-        return failure.sqlState().equals(SqlState.SERIALIZATION_FAILURE)
+    /** A batch that shares a lock of the session's transaction cannot outlive that transaction. */
+    private boolean isRetryable(Batch batch, ShardResult result, SqlError failure) {
+        return result.isStalePlan()
+                || (failure.sqlState().equals(SqlState.SERIALIZATION_FAILURE)
+                        && session.coordinator()
+                                .rows()
+                                .listLocks(batch.rows.listShardKeys())
+                                .isEmpty())
                 || failure.sqlState().equals(SqlState.INSUFFICIENT_RESOURCES);
     }
 

@@ -200,6 +200,10 @@ public final class PreparedWrite implements ShardCall.Replanner {
         return shardPlan;
     }
 
+    boolean isRestore() {
+        return plan instanceof WritePlan.Insert insert && insert.isRestore();
+    }
+
     boolean returnsRows() {
         return !command.plan().returning().isEmpty();
     }

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a write once for each row of a stream. The rows join the session's transaction, except that a large
- * {@code per_key} statement is handed to a {@link BulkWriter}, which commits as it goes.
+ * {@code per_key} statement hands those under values that the transaction has not written to a {@link BulkWriter}, which
+ * commits as it goes.
  */
 final class RowStreamWriter {
 
@@ -46,6 +47,9 @@ final class RowStreamWriter {
     private static final int MAX_TRANSACTION_KEY_COUNT = 8192;
 
     private static final long MAX_TRANSACTION_BYTES_PER_KEY = TuningConfig.DEFAULT.bulkBatchBytes();
+
+    /** A bulk write keeps the rows of one value together up to the size of this many batches. */
+    private static final long MAX_GROUPED_BATCH_COUNT = BUFFER_BYTES / TuningConfig.DEFAULT.bulkBatchBytes();
 
     /** A narrow value counts as this much of a buffer. */
     private static final int MIN_BYTES_PER_VALUE = 16;
@@ -74,6 +78,9 @@ final class RowStreamWriter {
 
     private long bufferedBytes;
     private @Nullable BulkWriter bulkWriter;
+
+    /** The values that the transaction had written when the bulk write began. Their rows must commit with those writes. */
+    private Set<ByteKey> writtenKeys = Set.of();
 
     /** {@code parameters} has those of the {@code statementParameters} that the write plan reads. */
     RowStreamWriter(
@@ -127,10 +134,16 @@ final class RowStreamWriter {
                     ? commitBufferInOneTransaction()
                     : startBulkWrite().thenCompose(_ -> finish());
         }
-        return bulk.finish().thenCompose(_ -> session.token().awaitVisibility()).thenApply(_ -> {
-            session.coordinator().recordEarlyRowCommit();
-            return new CombinedOutcome(List.of(), bulk.committedRowCount());
-        });
+        return finishInTransaction()
+                .thenCompose(_ -> session.coordinator().rows().flush())
+                .thenCompose(_ -> bulk.finish())
+                .thenCompose(_ -> session.token().awaitVisibility())
+                .thenApply(_ -> {
+                    if (bulk.committedRowCount() > 0) {
+                        session.coordinator().recordEarlyRowCommit();
+                    }
+                    return new CombinedOutcome(calls, bulk.committedRowCount());
+                });
     }
 
     /** Waits for the batches in flight, then fails with {@code failure} and the number of committed rows. */
@@ -158,7 +171,7 @@ final class RowStreamWriter {
             }
             hasUncheckedDuplicates = true;
         }
-        if (bulkWriter != null) {
+        if (bulkWriter != null && (writtenKeys.isEmpty() || !writtenKeys.contains(new ByteKey(row.getShardKey())))) {
             LoopFuture<Void> capacity = bulkWriter.addRow(row.getShardKey(), row.array(), row.offset(), row.length());
             row.releaseFields();
             return capacity;
@@ -182,7 +195,7 @@ final class RowStreamWriter {
     }
 
     private boolean canStartBulkWrite() {
-        return allowsBulk && !hasUncheckedDuplicates;
+        return allowsBulk && !hasUncheckedDuplicates && bulkWriter == null;
     }
 
     private boolean fitsOneTransaction() {
@@ -199,12 +212,12 @@ final class RowStreamWriter {
     private LoopFuture<WriteOutcome> commitBufferInOneTransaction() {
         checkBufferedKeys();
         session.transaction().isolation().checkSecondKey();
-        session.recordProgress();
-        return session.coordinator()
-                .commitWritesEarly()
-                .thenCompose(_ -> finishInTransaction())
-                .thenCompose(
-                        outcome -> session.coordinator().commitWritesEarly().thenApply(_ -> outcome));
+        // Committing frees the transaction's limit of values for later statements, but must not include earlier writes.
+        boolean hasEarlierWrites = session.coordinator().rows().hasWrites();
+        return finishInTransaction()
+                .thenCompose(outcome -> hasEarlierWrites
+                        ? LoopFuture.completedFuture(outcome)
+                        : session.coordinator().commitWritesEarly().thenApply(_ -> outcome));
     }
 
     private LoopFuture<Void> startBulkWrite() {
@@ -220,16 +233,28 @@ final class RowStreamWriter {
         if (keepsKeysWhole) {
             buffer.sort(Comparator.comparing(BufferedRow::shardKey));
         }
-        BulkWriter bulk = new BulkWriter(session, write, parameters, keepsKeysWhole ? BUFFER_BYTES : 0);
+        // A restore fills an empty cluster, and starts over if it fails.
+        long groupedBytes = write.isRestore()
+                ? 0
+                : MAX_GROUPED_BATCH_COUNT * session.lane().resources().tuning().bulkBatchBytes();
+        BulkWriter bulk = keepsKeysWhole
+                ? new BulkWriter(session, write, parameters, 0, BUFFER_BYTES)
+                : new BulkWriter(session, write, parameters, groupedBytes, groupedBytes);
         bulkWriter = bulk;
-        // The batches would otherwise wait for the transaction's own locks.
         return session.coordinator()
-                .commitWritesEarly()
+                .prepareBulkWrite()
+                .thenRun(() -> writtenKeys = session.coordinator().rows().findWrittenKeys())
                 .thenCompose(_ -> session.token().awaitCoverage(false))
                 .thenCompose(_ -> Futures.forEach(
                         buffer,
-                        buffered -> bulk.addRow(buffered.shardKey.bytes(), buffered.fields, 0, buffered.fields.length)))
-                .thenRun(buffer::clear);
+                        buffered -> writtenKeys.contains(buffered.shardKey)
+                                ? LoopFuture.DONE
+                                : bulk.addRow(buffered.shardKey.bytes(), buffered.fields, 0, buffered.fields.length)))
+                .thenRun(() -> {
+                    buffer.removeIf(buffered -> !writtenKeys.contains(buffered.shardKey));
+                    bufferedBytes =
+                            buffer.stream().mapToLong(BufferedRow::sizeBytes).sum();
+                });
     }
 
     private LoopFuture<WriteOutcome> finishInTransaction() {
@@ -263,7 +288,7 @@ final class RowStreamWriter {
     }
 
     private void checkBufferedKeys() {
-        if (locking != null && calls.isEmpty()) {
+        if (locking != null && calls.isEmpty() && bulkWriter == null) {
             locking.checkKeys(buffer.stream().map(BufferedRow::shardKey));
         }
     }

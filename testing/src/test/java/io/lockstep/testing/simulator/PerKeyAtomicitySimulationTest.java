@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What stays atomic under {@code lockstep.atomicity = 'per_key'}. */
 class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
@@ -30,7 +32,6 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
         owner.execute("BEGIN", "UPDATE accounts SET balance = 0 WHERE id = 1", BULK_WRITE, "ROLLBACK");
         String balance = other.execute("SELECT balance FROM accounts WHERE id = 1");
 
-        knownBug.expectFailure("but was: \"0\"");
         assertThat(balance).isEqualTo("100");
     }
 
@@ -40,7 +41,6 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
         other.execute("SET lock_timeout = '1s'");
         String result = other.query("SELECT balance FROM accounts WHERE id = 1 FOR UPDATE");
 
-        knownBug.expectFailure("but was: \"0\"");
         assertThat(result).isEqualTo("ERROR 55P03");
     }
 
@@ -50,38 +50,77 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
                 .isEqualTo("ERROR 23514");
         String hasRows = other.execute("SELECT count(*) > 0 FROM events WHERE k = 1");
 
-        knownBug.expectFailure("but was: \"t\"");
         assertThat(hasRows).isEqualTo("f");
     }
 
     @Test
-    void movedRowIsNeverVisibleUnderBothKeys() {
-        int rowCount = runMoveUntilRowCountChanges();
+    void bulkRowsUnderAWrittenValueCommitWithThatWrite() {
+        String countRows = "SELECT count(*) FILTER (WHERE k = 1), count(*) FROM events";
+        owner.execute("BEGIN", "INSERT INTO events VALUES (1, 0)", BULK_WRITE);
+        assertThat(owner.execute(countRows)).isEqualTo("2,5001");
+        assertThat(other.execute(countRows)).isEqualTo("0,4999");
 
-        knownBug.expectIntermittentFailure("but was: 2");
+        owner.execute("COMMIT");
+
+        assertThat(other.execute(countRows)).isEqualTo("2,5001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "g % 7, g / 3 FROM generate_series(0, 60000, 3) g",
+                "g / 15000, g % 15000 + g / 119999 * 20000 FROM generate_series(0, 119999) g"
+            })
+    void failedBulkWriteCommitsOnlyWholeValues(String source) {
+        assertThat(owner.query("INSERT INTO events SELECT " + source)).isEqualTo("ERROR 23514");
+
+        assertThat(other.execute(selectDividedValues(source))).isEmpty();
+    }
+
+    @Test
+    void failedBulkWriteOfManyUnsortedRowsCommitsOnlyWholeValues() {
+        String source = "g % 5, g / 5 FROM generate_series(0, 100000) g";
+        assertThat(owner.query("INSERT INTO events SELECT " + source)).isEqualTo("ERROR 23514");
+        String hasDividedValue = other.execute("SELECT EXISTS (" + selectDividedValues(source) + ")");
+
+        knownBug.expectFailure("but was: \"t\"");
+        assertThat(hasDividedValue).isEqualTo("f");
+    }
+
+    @Test
+    void movedRowIsNeverVisibleUnderBothKeys() {
+        int rowCount = runMoveUntilInserted();
+
+        knownBug.expectFailure("but was: 2");
         assertThat(rowCount).isEqualTo(1);
     }
 
     @Test
     void crashDuringAMoveLeavesOneRow() {
-        runMoveUntilRowCountChanges();
+        runMoveUntilInserted();
         crashGateway();
         int rowCount = other.queryInt("SELECT count(*) FROM accounts");
 
-        knownBug.expectIntermittentFailure("but was: 2");
+        knownBug.expectFailure("but was: 2");
         assertThat(rowCount).isEqualTo(1);
     }
 
-    /** Commits a move of the account to another shard. Returns the first row count other than 1, or else 1. */
-    private int runMoveUntilRowCountChanges() {
+    private static String selectDividedValues(String source) {
+        return "SELECT k FROM (SELECT k, count(*) FROM events GROUP BY k EXCEPT SELECT k, count(*) FROM (SELECT "
+                + source + ") input (k, i) GROUP BY k) divided";
+    }
+
+    /** Commits a move of the account to another shard, until its new row is visible. Returns the row count of that time. */
+    private int runMoveUntilInserted() {
         int newKey = owner.findKeyOfShard(owner.queryInt("SELECT lockstep.shard_of(1)") == 0 ? 1 : 0);
         owner.execute("BEGIN", "UPDATE accounts SET id = " + newKey + " WHERE id = 1");
         delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(50));
         owner.sendQuery("COMMIT");
-        int rowCount = 1;
-        while (rowCount == 1 && !owner.hasResponse()) {
-            rowCount = other.queryInt("SELECT count(*) FROM accounts");
+        // A scan would wait for a cut, which can take longer than the time between the two commits.
+        String countRows = "SELECT count(*) FROM accounts WHERE id = ";
+        while (other.queryInt(countRows + newKey) == 0 && !owner.hasResponse()) {
+            simulation.runFor(Duration.ofMillis(1));
         }
-        return rowCount;
+        return other.queryInt(countRows + newKey) + other.queryInt(countRows + 1);
     }
 }

@@ -1,0 +1,35 @@
+# A bulk write committed earlier writes, and divided one value's rows
+
+A known issue, confirmed by an independent model tester of transactions. Under `per_key`, `BEGIN; UPDATE accounts ...;` and then a
+large `INSERT` left the update committed and unlocked despite a `ROLLBACK`. A failed `INSERT` of 20,000 rows under one value kept a part.
+
+## Cause
+
+The batches would have waited for the transaction's own locks, so the statement committed those first. A batch ended at 64 KiB
+wherever that fell, unless a foreign key or an upsert needed more.
+
+## Fix
+
+Rows under a value that the transaction has written join the transaction, and only the others go into batches. `HeldRows` keeps the
+first 65,536 rows or 4 MiB, packed, and divides them into batches by the hash of their value. After that a batch grows to 4 MiB while
+its last value continues.
+
+## What remains
+
+A value's rows can still be divided if they are scattered over a larger input, or exceed 4 MiB. Two designs were considered, and not built:
+
+- Sorting the whole input on disk. A `COPY` would commit nothing until its end, and need its full size on the session's node.
+- Streaming a long run into an open transaction. Its rows could no longer be sent again after a leader change, and it would hold a
+  lock while the client is slow.
+
+Refusing a value that exceeds a transaction was rejected, because nothing else can load such a value from a dump.
+
+## Cost
+
+A bulk write commits nothing until it has that many rows, and holds up to 4 MiB more. Batches of one large value are 64 times larger.
+A bulk write can no longer reference parents on other values that its own transaction has inserted, and the earlier writes keep
+counting toward the 10,000 values of the transaction.
+
+## Test
+
+`PerKeyAtomicitySimulationTest`, where `failedBulkWriteOfManyUnsortedRowsCommitsOnlyWholeValues` is expected to fail.

@@ -1,0 +1,24 @@
+# A change of a shard key cannot be atomic
+
+A known issue, still open. Under `per_key`, a moved row is briefly visible under both values, and a crash can leave both.
+
+## Why
+
+The insertion and the deletion are entries in two shards' logs. Each shard commits alone, and an entry is final and visible to keyed
+reads once it has. So one of the two comes first, and the session's node can die in between:
+
+| Order | A read or a crash in between |
+| --- | --- |
+| Insertion first | Both rows |
+| Deletion first | No row, and a crash loses it |
+
+Hiding the first entry until the second commits needs a durable record of the pending move, a decision that survives the session's node,
+and keyed reads and cuts that wait for it. That is a two-phase commit across shards, which Lockstep does not have. Recording the move
+with the insertion, for the destination's leader to finish, would repair a crash, but not the reads, and the source's lock would have to
+survive a leader change. Refusing the statement would not help either: the application would then run the same two transactions.
+
+## Test
+
+`movedRowIsNeverVisibleUnderBothKeys` and `crashDuringAMoveLeavesOneRow` in `PerKeyAtomicitySimulationTest` are expected to fail.
+They were marked as intermittent because they polled with a scan. A scan waits for a cut, and under the test's message delay one took
+100 ms, which in most seeds hid the 50 ms between the commits. They now poll with keyed reads, and show the bug in each of 120 seeds.
