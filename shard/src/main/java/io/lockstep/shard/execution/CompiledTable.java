@@ -1,5 +1,6 @@
 package io.lockstep.shard.execution;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.shard.change.RowKey;
@@ -28,6 +29,35 @@ final class CompiledTable {
     record Reference(ForeignKey definition, CompiledTable child, int[] columns, CompiledTable parent) {
         boolean isLocal() {
             return columns[0] == child.primaryKey[0];
+        }
+
+        /** Returns the number of leading {@link #columns} whose values are encoded as in the parent's key. */
+        int countExactColumns() {
+            int count = 0;
+            while (count < columns.length && !trimsColumn(count)) {
+                count++;
+            }
+            return count;
+        }
+
+        /** Writes the field at {@code position} of the key of the parent of {@code childRow}. */
+        void writeParentField(ByteWriter output, PackedRow childRow, int position) {
+            if (trimsColumn(position) && childRow.decodeField(columns[position]) instanceof String text) {
+                KeyCodec.writeValue(output, CharMatcher.is(' ').trimTrailingFrom(text));
+            } else {
+                KeyCodec.writeField(output, childRow, columns[position]);
+            }
+        }
+
+        void computeParentKey(int shardId, PackedRow childRow, RowKey key) {
+            ByteWriter output = key.start(shardId, parent.definition.storageId());
+            for (int position = 0; position < columns.length; position++) {
+                writeParentField(output, childRow, position);
+            }
+        }
+
+        private boolean trimsColumn(int position) {
+            return definition.ignoresTrailingSpaces(position, child.definition, parent.definition);
         }
     }
 

@@ -133,11 +133,9 @@ final class RowWriter {
         long position = getActions().getPosition(actionIndex);
         RowChangeCursor change = execution.writeSet().readChange(position);
         PackedRow child = context.relatedRow.fields().wrap(change.bytes(), change.afterOffset(), change.afterLength());
-        int parentShardId = reference.isLocal()
-                ? context.shardId()
-                : context.computeShardId(child, reference.columns()[0]);
+        int parentShardId = reference.isLocal() ? context.shardId() : context.computeParentShardId(reference, child);
         RowKey parentKey = context.scratchKey;
-        reference.parent().computeKey(parentShardId, child, reference.columns(), parentKey);
+        reference.computeParentKey(parentShardId, child, parentKey);
         if (parentShardId == context.shardId()) {
             return !context.rows().contains(parentKey);
         }
@@ -178,17 +176,14 @@ final class RowWriter {
     private void scanChildren(Reference reference, TableRow parent, Predicate<TableRow> visitor) {
         int[] parentColumns = reference.parent().primaryKey();
         int mismatch = Arrays.mismatch(reference.columns(), reference.child().primaryKey());
+        int prefixLength = Math.min(reference.countExactColumns(), mismatch < 0 ? parentColumns.length : mismatch);
         RowKey key = context.scratchKey;
         reference
                 .child()
-                .computeKey(
-                        context.shardId(),
-                        parent.fields(),
-                        mismatch < 0 ? parentColumns : Arrays.copyOf(parentColumns, mismatch),
-                        key);
+                .computeKey(context.shardId(), parent.fields(), Arrays.copyOf(parentColumns, prefixLength), key);
         context.selectShardKey(parent.fields(), parentColumns[0]);
         RowFinder.scanPrefix(reference.child(), context, key.getSuffix().toByteArray(), child -> {
-            reference.parent().computeKey(context.shardId(), child.fields(), reference.columns(), key);
+            reference.computeParentKey(context.shardId(), child.fields(), key);
             return !key.hasSameBytes(parent.key()) || visitor.test(child);
         });
     }

@@ -119,9 +119,9 @@ final class StatementContext extends PackedContext {
         checkState(trySelectBufferedShardKey(), "a written row is outside the shard keys of the request");
     }
 
-    int computeShardId(PackedRow row, int column) {
+    int computeParentShardId(CompiledTable.Reference reference, PackedRow child) {
         shardKeyBuffer.reset();
-        KeyCodec.writeField(shardKeyBuffer, row, column);
+        reference.writeParentField(shardKeyBuffer, child, 0);
         return KeyCodec.partitionOfHash(
                 KeyCodec.hash(shardKeyBuffer.array(), 0, shardKeyBuffer.size()), execution.shardCount());
     }

@@ -25,6 +25,7 @@ import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.syntax.TableAction;
 import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -156,9 +157,10 @@ final class TableConstraints {
                                 .formatted(name, childType, parentType));
             }
         }
-        draft.foreignKeys.add(new ForeignKey(name, columns, parent.id(), add.onDelete(), add.restrictsUpdate()));
+        ForeignKey key = new ForeignKey(name, columns, parent.id(), add.onDelete(), add.restrictsUpdate());
+        draft.foreignKeys.add(key);
         draft.addRowCheck(
-                rows -> findOrphans(selectNonNull(rows, columns), parentKeys),
+                rows -> findOrphans(trimColumns(selectNonNull(rows, columns), key, child, parent), parentKeys),
                 new SqlError(
                                 SqlState.FOREIGN_KEY_VIOLATION,
                                 "a row of table \"%s\" violates foreign key constraint \"%s\""
@@ -249,6 +251,17 @@ final class TableConstraints {
                         ComparisonOperator.GREATER,
                         Plans.getColumnReferences(counts).getLast(),
                         new Expression.Literal(1L, SqlType.BIGINT)));
+    }
+
+    private static Plan trimColumns(Plan childKeys, ForeignKey key, Table child, Table parent) {
+        List<Expression> values = new ArrayList<>();
+        for (Expression column : Plans.getColumnReferences(childKeys)) {
+            values.add(
+                    key.ignoresTrailingSpaces(values.size(), child, parent)
+                            ? new Expression.Cast(column, SqlType.BPCHAR, false)
+                            : column);
+        }
+        return values.equals(Plans.getColumnReferences(childKeys)) ? childKeys : new Plan.Project(childKeys, values);
     }
 
     private static Plan findOrphans(Plan childKeys, Plan parentKeys) {

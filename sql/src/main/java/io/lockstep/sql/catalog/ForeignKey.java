@@ -1,5 +1,6 @@
 package io.lockstep.sql.catalog;
 
+import io.lockstep.sql.type.TypeKind;
 import java.util.List;
 
 /**
@@ -23,5 +24,15 @@ public record ForeignKey(
     /** Returns whether a row of {@code child} always has the same shard key value as its parent row. */
     public boolean isLocal(Table child) {
         return child.hasPrimaryKey() && columns.getFirst() == child.getShardKeyColumn();
+    }
+
+    /**
+     * Returns whether the column at {@code position} has a {@code char(n)} parent, which is stored without the trailing
+     * spaces that the child may have. In the shard key of a local child, they would make it another shard key value.
+     */
+    public boolean ignoresTrailingSpaces(int position, Table child, Table parent) {
+        return parent.columns().get(parent.primaryKey().get(position)).type().is(TypeKind.BPCHAR)
+                && !child.columns().get(columns.get(position)).type().is(TypeKind.BPCHAR)
+                && !(position == 0 && isLocal(child));
     }
 }
