@@ -1,7 +1,8 @@
 # A write that looked up its shard key value read before its lock
 
 A known issue. `INSERT INTO orders SELECT k, max(i) + 1 FROM orders JOIN customers ... GROUP BY k` got `23505` beside another insert
-under the same value, and an `UPDATE` stored a total without that row.
+under the same value, and an `UPDATE` stored a total without that row. An independent model tester of the core showed the same for
+values that the planner did not recognize as constants, such as in `VALUES` with several rows, `UNION ALL` or `OR`.
 
 ## Cause
 
@@ -24,5 +25,5 @@ Such a statement reads twice, and locks its source tables under its values. A re
 
 ## Test
 
-The two `...ReadsUnderTheLockOfAValueThatItLooksUp` tests and `writeFollowsAValueThatChangesDuringItsLockWait` in
+The three `...ReadsUnderTheLock...` tests and `writeFollowsAValueThatChangesDuringItsLockWait` in
 `WriteLocksSimulationTest`.

@@ -1,5 +1,6 @@
 package io.lockstep.gateway.session;
 
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.ParameterBatch;
 import io.lockstep.protocol.shard.ShardPlan;
@@ -9,6 +10,7 @@ import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -18,15 +20,15 @@ import org.jspecify.annotations.Nullable;
 public final class BatchTransaction implements LockWaitReporter.Wait {
     private final Session session;
     private final ShardTransaction transaction;
+    private final List<LockId> sharedLocks;
     private final StatementOptions options;
     private @Nullable LockWaitReporter waitReporter;
 
     private BatchTransaction(Session session, List<byte[]> shardKeys) {
         this.session = session;
         this.transaction = session.lane().shards().begin(shardKeys, this::onLockWait);
-        this.options = session.transaction()
-                .createStatementOptions()
-                .withSharedLocks(session.coordinator().rows().listLocks(shardKeys));
+        this.sharedLocks = session.coordinator().rows().listLocks(shardKeys);
+        this.options = session.transaction().createStatementOptions().withSharedLocks(sharedLocks);
     }
 
     /** Runs a write once per row of {@code batch}, atomically. Several batches may be in flight. */
@@ -61,7 +63,7 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
     private void commit(ShardStatement statement, Consumer<ShardResult> callback) {
         LoopFuture<Void> reply = new LoopFuture<>();
         var _ = session.cancellation().addListener(reply, transaction::cancelEvaluation);
-        transaction.commit(List.of(statement), options, result -> {
+        Consumer<ShardResult> onResult = result -> {
             reply.complete(null);
             if (waitReporter != null) {
                 waitReporter.cancel();
@@ -72,7 +74,51 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
                     result.blockers() != null && reason != null
                             ? ShardResult.ofError(result.shardId(), reason)
                             : result);
+        };
+        if (sharedLocks.isEmpty()) {
+            transaction.commit(List.of(statement), options, onResult);
+        } else {
+            transaction.execute(List.of(statement), options, result -> commitUnderSharedLocks(result, onResult));
+        }
+    }
+
+    /** The batch has its own locks by now. If the session's are still held, no other transaction has come between. */
+    private void commitUnderSharedLocks(ShardResult executed, Consumer<ShardResult> callback) {
+        if (executed.error() != null) {
+            callback.accept(executed);
+            return;
+        }
+        Futures.addCallback(session.coordinator().rows().forEachShardTransaction(this::confirmIfShared), failure -> {
+            if (failure != null) {
+                callback.accept(ShardResult.ofError(executed.shardId(), Futures.toSqlError(failure)));
+                return;
+            }
+            transaction.commit(
+                    List.of(),
+                    options,
+                    result -> callback.accept(new ShardResult(
+                            result.shardId(),
+                            result.index(),
+                            result.committed(),
+                            executed.statements(),
+                            result.error())));
         });
+    }
+
+    private LoopFuture<Void> confirmIfShared(ShardTransaction holder) {
+        if (!sharedLocks.contains(holder.getLockId())) {
+            return LoopFuture.DONE;
+        }
+        LoopFuture<Void> confirmation = new LoopFuture<>();
+        holder.execute(List.of(), options, result -> {
+            SqlError error = result.error();
+            if (error == null || error.equals(ShardResult.SCHEMA_CHANGED)) {
+                confirmation.complete(null);
+            } else {
+                confirmation.completeExceptionally(new SqlException(error));
+            }
+        });
+        return confirmation;
     }
 
     private boolean onLockWait(long elapsedNanos) {

@@ -263,6 +263,7 @@ final class BulkWriter {
     /** A batch that shares a lock of the session's transaction cannot outlive that transaction. */
     private boolean isRetryable(Batch batch, ShardResult result, SqlError failure) {
         return result.isStalePlan()
+                || failure.equals(ShardResult.SCHEMA_CHANGED)
                 || (failure.sqlState().equals(SqlState.SERIALIZATION_FAILURE)
                         && session.coordinator()
                                 .rows()

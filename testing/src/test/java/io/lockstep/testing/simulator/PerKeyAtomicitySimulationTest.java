@@ -3,6 +3,8 @@ package io.lockstep.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,7 +70,7 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "g % 7, g / 3 FROM generate_series(0, 60000, 3) g",
+                "g % 7, g / 3 FROM generate_series(0, 60000) g",
                 "g / 15000, g % 15000 + g / 119999 * 20000 FROM generate_series(0, 119999) g"
             })
     void failedBulkWriteCommitsOnlyWholeValues(String source) {
@@ -85,6 +87,23 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
 
         knownBug.expectFailure("but was: \"t\"");
         assertThat(hasDividedValue).isEqualTo("f");
+    }
+
+    @Test
+    void bulkWriteCommitsNothingUnderALockThatItHasLost() {
+        String rows = IntStream.range(0, 5000).mapToObj(i -> "1\t" + i + "\n").collect(Collectors.joining());
+        owner.execute("BEGIN", "SELECT FROM events WHERE k = 1 FOR UPDATE");
+        owner.sendMessages(
+                new FrontendMessages().addQuery("COPY events FROM STDIN").addCopyData(rows));
+        runForSeconds(1);
+        isolateNode(GATEWAY_ID);
+        other.execute("INSERT INTO events VALUES (1, -1)");
+        simulation.network().heal();
+        runForSeconds(5);
+        owner.finishCopy();
+
+        assertThat(owner.awaitResult()).isEqualTo("ERROR 40001");
+        assertThat(other.execute("SELECT count(*) FROM events")).isEqualTo("1");
     }
 
     @Test

@@ -49,6 +49,10 @@ final class ScriptedSession {
         client.sendRequest(messages, SqlClient.NO_TIMEOUT, received -> response = received);
     }
 
+    void finishCopy() {
+        client.continueRequest(new FrontendMessages().addCopyDone());
+    }
+
     boolean hasResponse() {
         return response != null;
     }

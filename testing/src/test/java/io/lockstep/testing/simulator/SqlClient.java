@@ -137,6 +137,11 @@ public final class SqlClient implements SimulatedConnection.Client {
         connection.send(messages.toByteArray());
     }
 
+    /** Sends more of the request in flight, such as the end of its COPY data. */
+    void continueRequest(FrontendMessages messages) {
+        connection.send(messages.toByteArray());
+    }
+
     /** Sends a CancelRequest on a second connection, unless this one is closed or has not started. */
     public void sendCancelRequest() {
         if (backendKey != null && !isClosed() && cluster.acceptsClients(nodeId)) {

@@ -14,6 +14,7 @@ class WriteLocksSimulationTest extends ScriptedSimulationBase {
     private static final String PER_KEY = "SET lockstep.atomicity = 'per_key'";
     private static final String BACKFILL =
             "UPDATE orders o SET total = (SELECT price + o.i FROM products WHERE id = o.product_id)";
+    private static final String LAST_ID = "(SELECT max(i) FROM orders WHERE k = 7)";
     private static final String ANN_ID = "(SELECT id FROM customers WHERE name = 'Ann')";
 
     private ScriptedSession writer;
@@ -149,6 +150,25 @@ class WriteLocksSimulationTest extends ScriptedSimulationBase {
         other.execute("COMMIT");
 
         assertThat(writer.awaitResult()).isEqualTo("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO orders VALUES (7, 3, " + LAST_ID + "), (7, 4, 0)",
+                "INSERT INTO orders SELECT 7, 3, " + LAST_ID + " UNION ALL SELECT 7, 4, 0",
+                "UPDATE orders SET total = " + LAST_ID + " WHERE k IN (7, 7) AND i = 1",
+                "UPDATE orders SET total = " + LAST_ID + " WHERE (k, i) IN ((7, 0), (7, 1))",
+                "UPDATE orders SET total = " + LAST_ID + " WHERE k = 7.0 AND i = 1",
+                PER_KEY + "; INSERT INTO orders VALUES (7, 3, " + LAST_ID + "), (8, 4, 0)"
+            })
+    void writeReadsUnderTheLockHoweverItNamesItsValue(String write) {
+        other.execute("BEGIN", "INSERT INTO orders VALUES (7, 2, 0)");
+        writer.sendQuery(write + " RETURNING total");
+        runForSeconds(1);
+        other.execute("COMMIT");
+
+        assertThat(writer.awaitResult()).startsWith("2");
     }
 
     @Test
