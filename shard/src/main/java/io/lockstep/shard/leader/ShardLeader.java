@@ -34,6 +34,7 @@ public final class ShardLeader {
     private final long term;
     private final ResponseCache responses;
     private final LeaderLog log;
+    private final UncoveredInsertions insertions;
     private final TransactionManager transactions;
     private long activeRequestBytes;
 
@@ -45,6 +46,7 @@ public final class ShardLeader {
         this.term = term;
         this.responses = responses;
         this.log = new LeaderLog(services, group, state);
+        this.insertions = new UncoveredInsertions(services, group, state, log);
         this.transactions = new TransactionManager(state.shardId(), services, log, this::respond);
         responses.resume(term, group.lastPosition().index());
         services.leaderCount++;
@@ -227,12 +229,12 @@ public final class ShardLeader {
         boolean[] exists = new boolean[find.storageKeys().size()];
         RowTask task = source -> testExistence(source, find.storageKeys(), exists);
         if (log.tryReadOnLoop(task)) {
-            reportFoundRows(request, find, exists);
+            insertions.awaitLoaded(() -> reportFoundRows(request, find, exists));
             return;
         }
         log.readOffLoop(request, task, () -> {
             if (!log.isClosed()) {
-                reportFoundRows(request, find, exists);
+                insertions.awaitLoaded(() -> reportFoundRows(request, find, exists));
             }
         });
     }
@@ -255,7 +257,7 @@ public final class ShardLeader {
         RowKey key = new RowKey();
         for (int index = 0; index < exists.length; index++) {
             key.setToStorageKey(new ByteSlice().wrap(find.storageKeys().get(index)));
-            rows.add(new Object[] {exists[index] ? state.unwrittenChanges().getWriteIndex(key) : null});
+            rows.add(new Object[] {exists[index] ? insertions.getInsertionIndex(key) : null});
         }
         List<StatementResult> results = List.of(StatementResult.ofRows(rows));
         long appliedIndex = state.appliedIndex();
@@ -294,6 +296,7 @@ public final class ShardLeader {
     public void onTick() {
 
         log.onTick();
+        insertions.discardIfOutdated();
         transactions.onTick();
     }
 

@@ -43,8 +43,20 @@ class ControllerOutageSimulationTest extends ScriptedSimulationBase {
         String result =
                 openSession(3).query("INSERT INTO orders VALUES (" + orderId + ", " + productId + ") RETURNING 1");
 
-        knownBug.expectFailure("ERROR 55P03");
         assertThat(result).isEqualTo("1");
+    }
+
+    @Test
+    void writeStillWaitsForARowThatWasStoredAfterTheLastCut() {
+        int productId = session.findKeyOfShard(0);
+        int orderId = session.findKeyOfShard(1);
+        session.execute("CREATE TABLE orders (id int PRIMARY KEY, product_id int REFERENCES products)");
+        killControllerMajority();
+        session.execute("INSERT INTO products VALUES (" + productId + ")");
+        runForSeconds(130);
+
+        assertThat(openSession(3).query("INSERT INTO orders VALUES (" + orderId + ", " + productId + ")"))
+                .isEqualTo("ERROR 55P03");
     }
 
     @Test
