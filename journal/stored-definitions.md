@@ -17,7 +17,7 @@ old catalog. Pending schema changes are completed instead of cancelled, because 
 
 - A scan of a table holds the table as it was, which restores renamed names and `*`.
 - We assumed the same of a scan of a view, but it lists only the used columns; the fixture of an upgraded directory showed that.
-  `ViewRebinder` hides trailing columns until the query uses no others than before.
+  `ViewRebinder` hides trailing columns until it [reproduces the stored plan](rebound-view-positions.md).
 - The session's time zone was never stored. `TimeZoneSearch` finds one that reproduces the stored literals.
 - Checks and defaults had no text. `concat(c)` and `concat(c::text)` were stored alike, so the old ones keep their casts, which is
   also what `\d` shows. New ones store their text and the names that it used.

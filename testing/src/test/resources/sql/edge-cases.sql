@@ -82,3 +82,23 @@ SELECT '{"\\x00"}'::bytea[] || b FROM (VALUES ('\x01'::bytea)) v (b) GROUP BY '{
 PREPARE padded AS SELECT $1 BETWEEN 'a'::varchar AND 'a'::char(2);
 EXECUTE padded ('a ');
 SELECT ARRAY['a '::bpchar, 'b']::text, ARRAY['a'::char(2), 'b'::char(3)]::varchar;
+
+-- DISTINCT compares and sorts values before they become JSON.
+SELECT jsonb_agg(DISTINCT n), jsonb_agg(DISTINCT c), jsonb_agg(DISTINCT d), jsonb_agg(DISTINCT n > 9), jsonb_agg(DISTINCT 'x'::text)
+  FROM (VALUES (10, 'b'::char(3), date '2024-03-05'), (9, 'a'::char(3), NULL), (10, 'a '::char(3), date '2023-01-01')) v (n, c, d);
+SELECT jsonb_agg(DISTINCT n) FROM (VALUES (1)) v (n) WHERE false;
+
+SELECT count(*) FROM (SELECT FROM generate_series(1, 3) UNION SELECT WHERE false) s;
+SELECT count(*) FROM (SELECT FROM generate_series(1, 3) UNION ALL SELECT) s;
+SELECT count(*) FROM (SELECT FROM generate_series(1, 3) EXCEPT SELECT WHERE false) s;
+SELECT count(*) FROM (SELECT FROM generate_series(1, 3) INTERSECT SELECT WHERE false) s;
+
+SELECT n::text FROM (VALUES (1)) a (n) JOIN (VALUES (1.00)) b (n) USING (n);
+SELECT n::text FROM (VALUES (1.0)) a (n) JOIN (VALUES (1.00)) b (n) USING (n);
+SELECT n::text FROM (VALUES (1)) a (n) LEFT JOIN (VALUES (1.00)) b (n) USING (n);
+
+SELECT to_char(timestamp '2024-03-05', t) FROM (VALUES ('FM'), ('DD fm'), ('FM"a"DD'), ('FMFMDD'), ('FM-FMMM')) v (t) ORDER BY t;
+SELECT least('a'::char(3), E'a\t'::char(3)), greatest('b'::char(3), NULL, 'ab'::char(5)), c::name, (c = 'a')::name
+  FROM (VALUES ('a'::char(3))) v (c);
+SELECT s, s ~ '^[[.-.]a]$', s ~ '^[^[=a=][.].]]$', s ~* '^[[.a.]-[.c.]]$', s ~ '^[[:alpha:][.^.]]$', s ~ '^[.a.]$'
+  FROM (VALUES ('-'), ('a'), (']'), ('B'), ('^'), ('.')) v (s) ORDER BY s;

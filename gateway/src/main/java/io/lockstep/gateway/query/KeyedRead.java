@@ -74,8 +74,17 @@ final class KeyedRead {
                         root,
                         expression -> expression instanceof Expression.Subquery subquery
                                         && subquery.arguments().isEmpty()
-                                ? subquery.withPlan(replaceScanQueries(subquery.plan(), replacer))
+                                ? subquery.withPlan(replaceInSubquery(subquery, replacer))
                                 : expression));
+    }
+
+    /** The shard runs every scan. So the gateway computes a value that could fail, in case its branch is not taken. */
+    private static Plan replaceInSubquery(Expression.Subquery subquery, Function<ScanQuery, @Nullable Plan> replacer) {
+        return subquery.kind() == Expression.SubqueryKind.SCALAR
+                        && subquery.plan() instanceof Plan.Project project
+                        && project.expressions().stream().anyMatch(Expressions::canFail)
+                ? Plans.mapInputs(project, input -> replaceScanQueries(input, replacer))
+                : replaceScanQueries(subquery.plan(), replacer);
     }
 
     int scanCount() {

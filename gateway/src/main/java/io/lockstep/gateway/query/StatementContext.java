@@ -17,6 +17,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -30,12 +31,23 @@ public final class StatementContext implements EvaluationContext {
     private static final SqlError RESTART =
             SqlException.unsupported("a function that waits, in this context,").error();
 
-    private record Call(String name, List<Object> arguments, LoopFuture<?> result) {}
+    /** {@code timeZone} and {@code precedingReads} are those before the call. */
+    private record Call(
+            String name,
+            List<Object> arguments,
+            ZoneId timeZone,
+            @Nullable SessionReads precedingReads,
+            LoopFuture<?> result) {}
 
     private final Session session;
     private final Object[] parameters;
     private @Nullable List<Call> calls;
     private int callCount;
+
+    /** The reads since the last of {@link #calls}. */
+    private @Nullable SessionReads newReads;
+
+    private int replayedReadCount;
     private boolean isCostly;
     private @Nullable WideRowMemory wideRowMemory;
 
@@ -84,6 +96,10 @@ public final class StatementContext implements EvaluationContext {
 
     @Override
     public ZoneId getTimeZone() {
+        Call nextCall = findReplayedCall();
+        if (nextCall != null) {
+            return nextCall.timeZone;
+        }
         if (!WorkMeter.getCurrent().isInComputation()) {
             return session.settings().timeZone();
         }
@@ -109,9 +125,31 @@ public final class StatementContext implements EvaluationContext {
     @Override
     public @Nullable Object callSessionFunction(String name, Object[] arguments) {
         SideEffectFunctions.Implementation function = SideEffectFunctions.find(name);
-        return function == null
-                ? InformationFunctions.call(session, name, arguments)
-                : WorkMeter.callOnLoop(() -> callOrReplay(function, name, arguments));
+        if (function != null) {
+            return WorkMeter.callOnLoop(() -> callOrReplay(function, name, arguments));
+        }
+        return SessionReads.isRecorded(name)
+                ? readOrReplay(name, arguments)
+                : InformationFunctions.call(session, name, arguments);
+    }
+
+    /** Returns the next call with a side effect, if an earlier attempt has made it. */
+    private @Nullable Call findReplayedCall() {
+        return calls != null && callCount < calls.size() ? calls.get(callCount) : null;
+    }
+
+    private @Nullable Object readOrReplay(String name, Object[] arguments) {
+        Call nextCall = findReplayedCall();
+        if (nextCall != null && nextCall.precedingReads != null) {
+            return nextCall.precedingReads.replayRead(
+                    replayedReadCount++, name, arguments, () -> InformationFunctions.call(session, name, arguments));
+        }
+        Object value = InformationFunctions.call(session, name, arguments);
+        if (nextCall == null) {
+            newReads = Objects.requireNonNullElseGet(newReads, SessionReads::new);
+            newReads.recordRead(name, arguments, value);
+        }
+        return value;
     }
 
     private @Nullable Object callOrReplay(
@@ -122,8 +160,15 @@ public final class StatementContext implements EvaluationContext {
             calls = new ArrayList<>();
         }
         if (callCount == calls.size()) {
-            calls.add(new Call(name, Arrays.asList(arguments), function.call(session, arguments)));
+            calls.add(new Call(
+                    name,
+                    Arrays.asList(arguments),
+                    session.settings().timeZone(),
+                    newReads,
+                    function.call(session, arguments)));
+            newReads = null;
         }
+        replayedReadCount = 0;
         Call call = calls.get(callCount++);
         if (!call.name.equals(name) || !call.arguments.equals(Arrays.asList(arguments))) {
             undoCallsFrom(0);
@@ -167,6 +212,8 @@ public final class StatementContext implements EvaluationContext {
     /** Repeats {@code attempt} until no function in it has to wait. */
     public <T> LoopFuture<T> runRestartable(Supplier<LoopFuture<T>> attempt) {
         callCount = 0;
+        replayedReadCount = 0;
+        newReads = null;
         LoopFuture<T> outcome = Futures.call(attempt);
         if (outcome.hasSucceeded()) {
             undoCallsFrom(callCount);

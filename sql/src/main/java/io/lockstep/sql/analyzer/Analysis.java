@@ -11,6 +11,7 @@ import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.syntax.FromItem;
 import io.lockstep.sql.syntax.NestingLimit;
 import io.lockstep.sql.syntax.QuerySyntax;
 import io.lockstep.sql.type.SqlType;
@@ -38,10 +39,12 @@ final class Analysis {
     private final List<SqlType> parameterTypes;
     private final NestingLimit nesting = new NestingLimit();
     private final Set<String> relationAliases = new HashSet<>();
+    private final List<FromItem.Named> relationReferences = new ArrayList<>();
     private final BitSet inferredParameters = new BitSet();
     private final Map<List<Object>, Integer> repeatableSubqueryIds = new HashMap<>();
     private final IdentityHashMap<QuerySyntax.NamedQuery, CommonTable> repeatedQueries = new IdentityHashMap<>();
     private boolean bindsView;
+    private boolean bindsStoredDefinition;
     private int subqueryCount;
     private int nodeCount;
     private boolean treatsParametersAsLiterals = true;
@@ -79,6 +82,11 @@ final class Analysis {
         return relationAliases;
     }
 
+    /** Returns the mutable list of the FROM items bound so far that name a relation and not a WITH query. */
+    List<FromItem.Named> getRelationReferences() {
+        return relationReferences;
+    }
+
     /** Returns the mutable map of the WITH queries that have turned out to run more than once, to their references. */
     IdentityHashMap<QuerySyntax.NamedQuery, CommonTable> getRepeatedQueries() {
         return repeatedQueries;
@@ -87,6 +95,15 @@ final class Analysis {
     /** Records that the statement defines a view, whose optimizer breaks all ties. */
     void recordViewDefinition() {
         bindsView = true;
+    }
+
+    /** Records that the statement was accepted earlier, when relations that its plan does not read may have existed. */
+    void recordStoredDefinition() {
+        bindsStoredDefinition = true;
+    }
+
+    boolean bindsStoredDefinition() {
+        return bindsStoredDefinition;
     }
 
     boolean bindsView() {

@@ -85,9 +85,15 @@ final class CallBinder {
         }
         boolean isStar = call.arguments().equals(List.of(new Term.Star(null)));
         List<Expression> arguments = isStar ? List.of() : terms.bindAll(call.arguments());
-        ResolvedAggregate resolved = analysis.getFactory().resolveAggregate(function, arguments);
+        // DISTINCT compares and sorts the values, and not their JSON texts.
+        boolean convertsArray = function == AggregateFunction.JSONB_AGG
+                && call.isDistinct()
+                && arguments.size() == 1
+                && arguments.getFirst().type().category() != 'A';
+        AggregateFunction computed = convertsArray ? AggregateFunction.ARRAY_AGG : function;
+        ResolvedAggregate resolved = analysis.getFactory().resolveAggregate(computed, arguments);
         AggregateCall bound = new AggregateCall(
-                function,
+                computed,
                 resolved.arguments(),
                 call.isDistinct(),
                 terms.bindCondition(call.filter()),
@@ -113,7 +119,8 @@ final class CallBinder {
                 && !containsNode(operands, Expression.Column.class)) {
             throw SqlException.unsupported("an aggregate of only an enclosing query's columns");
         }
-        return columns.addAggregation(bound, order);
+        Expression result = columns.addAggregation(bound, order);
+        return convertsArray ? analysis.getFactory().createCall("to_jsonb", List.of(result)) : result;
     }
 
     Expression bindWindowCall(Term.WindowCall window) {

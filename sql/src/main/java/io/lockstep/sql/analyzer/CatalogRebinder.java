@@ -96,7 +96,7 @@ public final class CatalogRebinder {
         }
         View view = stored.getView(viewId);
         try {
-            rebound = new ViewRebinder(stored, view, this::rebindView, timeZones).bindText();
+            rebound = new ViewRebinder(stored, storedVersion, view, this::rebindView, timeZones).bindText();
             viewValidator.accept(rebound.plan());
             for (Index index : stored.getIndexes(viewId)) {
                 KeyTypes.requireCanonical(

@@ -7,21 +7,36 @@ import io.lockstep.sql.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /** A query named by WITH. Every reference repeats its plan. */
 final class CommonTable {
-    private final BoundQuery query;
+    private final Supplier<BoundQuery> definition;
     private final Scope definingScope;
     private int referenceCount;
     /** The subqueries between the definition and a reference. */
     private final List<Scope.Correlation> enclosingSubqueries = new ArrayList<>();
 
     CommonTable(BoundQuery query, Scope definingScope) {
-        this.query = query;
+        this(() -> query, definingScope);
+    }
+
+    private CommonTable(Supplier<BoundQuery> definition, Scope definingScope) {
+        this.definition = definition;
         this.definingScope = definingScope;
     }
 
+    /** Returns a query that throws {@code failure} only if it is referenced. */
+    static CommonTable createFailing(SqlException failure, Scope definingScope) {
+        return new CommonTable(
+                () -> {
+                    throw failure;
+                },
+                definingScope);
+    }
+
     BoundQuery addReference(Analysis analysis, Scope scope) {
+        BoundQuery query = definition.get();
         boolean isInSubquery = !Objects.equals(scope.correlation(), definingScope.correlation());
         referenceCount++;
         Plans.forEachNode(query.plan(), node -> {

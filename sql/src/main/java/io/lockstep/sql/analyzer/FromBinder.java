@@ -3,6 +3,7 @@ package io.lockstep.sql.analyzer;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
@@ -68,6 +69,9 @@ final class FromBinder {
                 : analysis.descend(() -> switch (item) {
                     case FromItem.Named named -> {
                         CommonTable commonTable = findCommonTable(scope, named.name());
+                        if (commonTable == null) {
+                            analysis.getRelationReferences().add(named);
+                        }
                         yield createSource(
                                 commonTable != null
                                         ? commonTable.addReference(analysis, scope)
@@ -206,7 +210,7 @@ final class FromBinder {
             conjuncts.add(analysis.getFactory().createOperator("=", pair.getFirst(), pair.getLast()));
             Expression merged = join.type() == FromItem.JoinType.FULL
                     ? analysis.getFactory().createCoalesce(unified)
-                    : isSwapped ? unified.getLast() : unified.getFirst();
+                    : isSwapped || showsRightColumn(join, pair, unified) ? unified.getLast() : unified.getFirst();
             mergedFields.add(new Scope.Field(null, ResultColumn.of(name, merged.type()), merged, false));
         }
         Plan.JoinKind kind = switch (join.type()) {
@@ -222,6 +226,16 @@ final class FromBinder {
                 List.of(),
                 Expressions.combineConjuncts(conjuncts));
         return new Source(plan, concat(mergedFields, concat(leftFields, rightFields)));
+    }
+
+    /** An inner join shows the USING column that needs no conversion, which matters for equal values such as 1.0 and 1.00. */
+    private boolean showsRightColumn(FromItem.Joined join, List<Expression> pair, List<Expression> unified) {
+        SqlType type = unified.getFirst().type();
+        return join.type() == FromItem.JoinType.INNER
+                && analysis.getCatalog().featureVersion() >= FeatureVersion.CORRECTED_BINDING
+                && !type.hasUniqueRepresentation()
+                && !pair.getFirst().type().equals(type)
+                && pair.getLast().type().equals(type);
     }
 
     private Expression bindCondition(FromItem.Joined join, List<Scope.Field> fields) {

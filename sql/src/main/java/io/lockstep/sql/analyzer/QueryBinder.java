@@ -88,11 +88,19 @@ final class QueryBinder {
             return bodyBinder.apply(scope);
         }
         QuerySyntax.NamedQuery first = commonTables.getFirst();
-        BoundQuery definition =
-                bind(first.definition()).withColumnNames(first.alias().columnNames());
         Function<CommonTable, T> remainderBinder = table -> analysis.descend(() -> new QueryBinder(
                         analysis, scope.withCommonTable(first.alias().name(), table))
                 .bindWithClause(commonTables.subList(1, commonTables.size()), bodyBinder));
+        BoundQuery definition;
+        try {
+            definition = bind(first.definition()).withColumnNames(first.alias().columnNames());
+        } catch (SqlException e) {
+            if (!analysis.bindsStoredDefinition()) {
+                throw e;
+            }
+            // Nothing protects the relations of an unused query from being renamed or dropped.
+            return remainderBinder.apply(CommonTable.createFailing(e, scope));
+        }
         // All references must get the same rows. That has a cost, so a first pass counts them.
         CommonTable usage = analysis.getRepeatedQueries().get(first);
         Plan singlePlan = planCommonTable(first, definition.plan(), null);
@@ -184,6 +192,22 @@ final class QueryBinder {
                     SqlState.SYNTAX_ERROR,
                     "each " + operation.operator() + " query must have the same number of columns");
         }
+        if (left.columns().isEmpty() && analysis.getCatalog().featureVersion() >= FeatureVersion.CORRECTED_BINDING) {
+            // Grouping without keys would give a row for no input.
+            Plan rows = combineOperands(operation, selectConstant(left), selectConstant(right))
+                    .plan();
+            return new BoundQuery(new Plan.Project(rows, List.of()), List.of());
+        }
+        return combineOperands(operation, left, right);
+    }
+
+    private static BoundQuery selectConstant(BoundQuery query) {
+        return new BoundQuery(
+                new Plan.Project(query.plan(), List.of(Expressions.TRUE)),
+                List.of(ResultColumn.of("", SqlType.BOOLEAN)));
+    }
+
+    private BoundQuery combineOperands(QuerySyntax.SetOperation operation, BoundQuery left, BoundQuery right) {
         List<List<Expression>> pairs = com.google.common.collect.Streams.zip(
                         left.toProjection().expressions().stream(),
                         right.toProjection().expressions().stream(),

@@ -3,6 +3,7 @@ package io.lockstep.sql.analyzer;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
@@ -104,9 +105,17 @@ final class SelectBinder {
         List<Expression> items = new ArrayList<>(projection.expressions());
         int itemCount = items.size();
         for (int i = 0; i < results.size(); i++) {
-            if (!keyColumns.contains(i) && Expressions.isVolatile(items.get(i))) {
-                results.set(i, Expressions.remapColumns(items.get(i), column -> itemCount + column));
-                items.set(i, new Expression.Literal(null, items.get(i).type()));
+            Expression item = items.get(i);
+            if (!keyColumns.contains(i) && Expressions.isVolatile(item)) {
+                // As in PostgreSQL, an item that equals a key has the key's value.
+                results.set(
+                        i,
+                        keyColumns.stream()
+                                .filter(key -> items.get(key).equals(item))
+                                .<Expression>map(key -> new Expression.Column(key, item.type()))
+                                .findFirst()
+                                .orElseGet(() -> Expressions.remapColumns(item, column -> itemCount + column)));
+                items.set(i, new Expression.Literal(null, item.type()));
             }
         }
         if (items.equals(projection.expressions())) {
@@ -144,6 +153,7 @@ final class SelectBinder {
         Expression value =
                 KeyTypes.toSortValue(analysis.getFactory(), index >= 0 ? outputs.get(index) : bindKey(term), clause);
         if (index >= 0 && Expressions.isVolatile(value)) {
+            analysis.recordDifferenceFromLiterals();
             return index; // An equal expression elsewhere in the select list has another value.
         }
         if (!outputs.contains(value)) {
@@ -178,6 +188,12 @@ final class SelectBinder {
             return position.intValue() - 1;
         }
         if (!(term instanceof Term.ColumnName name) || name.qualifier() != null) {
+            return -1;
+        }
+        // COLLATE makes the name an expression, which reads the input column.
+        if (name.hasCollation()
+                && analysis.getCatalog().featureVersion() >= FeatureVersion.CORRECTED_BINDING
+                && scope.findLocalColumn(name) != null) {
             return -1;
         }
         List<Integer> matches = IntStream.range(0, count)

@@ -3,9 +3,11 @@ package io.lockstep.sql.analyzer;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.ExpressionSource;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.RelationKind;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
@@ -191,6 +193,12 @@ final class TableBinder {
                 defaultValue == null
                         ? widened
                         : widened.withDefault(convertDefault(defaultValue, widened), widened.identity()));
+        Catalog catalog = analysis.getCatalog();
+        if (isWiderInteger && catalog.featureVersion() >= FeatureVersion.CORRECTED_BINDING) {
+            TableRebinder rebinder = new TableRebinder(catalog, catalog.featureVersion(), new TimeZoneSearch());
+            Table table = draft.toTable();
+            draft.checks.replaceAll(check -> rebinder.widenCheck(table, ordinal, check));
+        }
     }
 
     /** As in PostgreSQL, the column's length or scale applies when the default is used. */

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the checks and defaults of a stored table under the feature version of a catalog. */
@@ -52,9 +53,52 @@ final class TableRebinder {
                 table,
                 check.condition(),
                 check.source(),
-                (analysis, source) -> TableConstraints.bindCheck(
-                        analysis, restoreNames(table, source), SqlParser.parseTerm(source.sql())));
+                (analysis, source) -> bindCheckText(analysis, table, source, check.condition()));
         return new CheckConstraint(check.name(), condition, check.source());
+    }
+
+    /** Makes {@code check} compute in the type to which the integer column {@code ordinal} of {@code table} was widened. */
+    CheckConstraint widenCheck(Table table, int ordinal, CheckConstraint check) {
+        ExpressionSource source = check.source();
+        if (source == null
+                || !Expressions.getReferencedColumns(check.condition()).get(ordinal)
+                || Expressions.anyMatch(check.condition(), TableRebinder::dependsOnIntegerWidth)) {
+            return check;
+        }
+        Expression widened = Expressions.rewrite(
+                check.condition(),
+                node -> node instanceof Expression.Column column && column.index() == ordinal
+                        ? new Expression.Column(
+                                ordinal, table.columns().get(ordinal).type())
+                        : node);
+        try {
+            Expression condition = timeZones.bindLike(
+                    widened,
+                    context ->
+                            bindCheckText(new Analysis(catalog, Map.of(), context, List.of()), table, source, widened),
+                    List::of);
+            return new CheckConstraint(check.name(), condition, source);
+        } catch (SqlException _) {
+            return check; // It calls a function that has no overload for the wider type.
+        }
+    }
+
+    /** Such a call could make the check false for stored rows, which widening does not read. */
+    private static boolean dependsOnIntegerWidth(Expression node) {
+        return node instanceof Expression.Call call
+                && Stream.of("<<(", ">>(", "to_hex(").anyMatch(call.function()::startsWith);
+    }
+
+    /** Binds with the column types that {@code stored} has, since a wider one can select other casts and operators. */
+    private static Expression bindCheckText(
+            Analysis analysis, Table table, ExpressionSource source, Expression stored) {
+        TableDraft draft = new TableDraft(restoreNames(table, source));
+        Expressions.forEachNode(stored, node -> {
+            if (node instanceof Expression.Column column) {
+                draft.updateColumn(column.index(), current -> current.withType(column.type()));
+            }
+        });
+        return TableConstraints.bindCheck(analysis, draft.toTable(), SqlParser.parseTerm(source.sql()));
     }
 
     private TableColumn rebindDefault(Table table, TableColumn column) {

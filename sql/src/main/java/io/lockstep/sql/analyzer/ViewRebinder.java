@@ -13,24 +13,30 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.parser.SqlParser;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.syntax.DdlSyntax;
+import io.lockstep.sql.syntax.FromItem;
 import io.lockstep.sql.syntax.QuerySyntax;
 import io.lockstep.sql.syntax.RelationName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /**
  * Binds the text of a stored view against its inputs as they were when it was written. A scan of a table records that
@@ -40,31 +46,103 @@ final class ViewRebinder {
     private static final int MAX_COLUMN_COUNT_COMBINATIONS = 256;
 
     private final Catalog catalog;
+    private final int storedVersion;
     private final View view;
     private final IntFunction<View> reboundViews;
     private final TimeZoneSearch timeZones;
     private final SetMultimap<Integer, Integer> usedColumnsByViewId;
+    private final Set<FromItem.Named> relationReferences = new HashSet<>();
 
-    ViewRebinder(Catalog catalog, View view, IntFunction<View> reboundViews, TimeZoneSearch timeZones) {
+    ViewRebinder(
+            Catalog catalog, int storedVersion, View view, IntFunction<View> reboundViews, TimeZoneSearch timeZones) {
         this.catalog = catalog;
+        this.storedVersion = storedVersion;
         this.view = view;
         this.reboundViews = reboundViews;
         this.timeZones = timeZones;
         usedColumnsByViewId = listUsedViewColumns(view.plan());
     }
 
-    /** Hides the last columns of the input views, which may have been added later, until the result uses none of those. */
+    /**
+     * Hides the last columns of the input views, which may have been added later. Positions such as {@code ORDER BY 4}
+     * depend on that, so it looks for the column counts with which the stored version yields the stored plan.
+     */
     View bindText() {
         QuerySyntax query = SqlParser.parseQuery(view.sql());
+        Set<Map<Integer, Integer>> combinations = listPossibleColumnCounts();
+        List<View> candidates = new ArrayList<>();
         SqlException firstFailure = null;
-        for (Map<Integer, Integer> columnCounts : listPossibleColumnCounts()) {
+        for (Map<Integer, Integer> columnCounts : combinations) {
+            Catalog original = catalog.withDefinitions(listOriginalInputs(columnCounts));
+            if (combinations.size() == 1 || reproducesStoredPlan(query, original)) {
+                return bindQuery(query, original);
+            }
             try {
-                return bindQuery(query, catalog.withDefinitions(listOriginalInputs(columnCounts)));
+                candidates.add(bindQuery(query, original));
             } catch (SqlException e) {
                 firstFailure = Objects.requireNonNullElse(firstFailure, e);
             }
         }
-        throw requireNonNull(firstFailure);
+        if (candidates.isEmpty()) {
+            throw requireNonNull(firstFailure);
+        }
+        return selectSimilarCandidate(candidates);
+    }
+
+    /** Returns the items of the view's text that name a relation. */
+    Set<FromItem.Named> findRelationReferences() {
+        var _ = bindText();
+        return relationReferences;
+    }
+
+    private boolean reproducesStoredPlan(QuerySyntax query, Catalog original) {
+        try {
+            return haveEqualPlans(view, bindQuery(query, original.withFeatureVersion(storedVersion)));
+        } catch (SqlException _) {
+            return false;
+        }
+    }
+
+    /** For a plan from a binder that this release no longer has. Throws unless one meaning remains. */
+    private View selectSimilarCandidate(List<View> candidates) {
+        List<View> remaining = retainSimilar(
+                retainSimilar(candidates, ViewRebinder::listScannedColumns), ViewRebinder::listFunctionNames);
+        if (!remaining.stream().allMatch(candidate -> haveEqualPlans(candidate, remaining.getFirst()))) {
+            throw new SqlException(
+                    SqlState.INVALID_OBJECT_DEFINITION,
+                    "its query depends on how many columns * stood for when it was written");
+        }
+        return remaining.getFirst();
+    }
+
+    /** Returns the candidates that share {@code property} with the stored view, or all if none does. */
+    private List<View> retainSimilar(List<View> candidates, Function<View, Set<String>> property) {
+        Set<String> expected = property.apply(view);
+        List<View> similar = candidates.stream()
+                .filter(candidate -> property.apply(candidate).equals(expected))
+                .toList();
+        return similar.isEmpty() ? candidates : similar;
+    }
+
+    private static Set<String> listScannedColumns(View view) {
+        return Plans.getScans(view.plan()).stream()
+                .flatMap(scan -> scan.columns().stream().map(column -> scan.name() + "." + column))
+                .collect(Collectors.toSet());
+    }
+
+    private static Set<String> listFunctionNames(View view) {
+        Set<String> names = new HashSet<>();
+        listExpressions(view)
+                .forEach(root -> Expressions.forEachNode(root, node -> {
+                    if (node instanceof Expression.Call call) {
+                        names.add(call.function().substring(0, call.function().indexOf('(')));
+                    }
+                }));
+        return names;
+    }
+
+    private static boolean haveEqualPlans(View first, View second) {
+        return Arrays.equals(Plans.computeFingerprint(first.plan()), Plans.computeFingerprint(second.plan()));
     }
 
     private View bindQuery(QuerySyntax query, Catalog original) {
@@ -78,8 +156,13 @@ final class ViewRebinder {
                 view.sql());
         View rebound = timeZones.bindLike(
                 view,
-                context ->
-                        new DdlBinder(new Analysis(original, Map.of(), context, List.of())).bindView(syntax, view.id()),
+                context -> {
+                    Analysis analysis = new Analysis(original, Map.of(), context, List.of());
+                    analysis.recordStoredDefinition();
+                    View bound = new DdlBinder(analysis).bindView(syntax, view.id());
+                    relationReferences.addAll(analysis.getRelationReferences());
+                    return bound;
+                },
                 ViewRebinder::listExpressions);
         if (rebound.columns().size() != view.columns().size()
                 || !usedColumnsByViewId
@@ -92,10 +175,12 @@ final class ViewRebinder {
 
     /** Returns column counts by input view: the current ones, the least possible ones, then those in between. */
     private Set<Map<Integer, Integer>> listPossibleColumnCounts() {
-        Set<Integer> viewIds = usedColumnsByViewId.keySet();
+        Set<Integer> viewIds = new TreeSet<>(view.listInputIds());
+        viewIds.removeIf(id -> catalog.findView(id) == null);
         Map<Integer, Integer> current =
                 Maps.toMap(viewIds, id -> reboundViews.apply(id).columns().size());
-        Map<Integer, Integer> least = Maps.toMap(viewIds, id -> Collections.max(usedColumnsByViewId.get(id)) + 1);
+        Map<Integer, Integer> least =
+                Maps.toMap(viewIds, id -> usedColumnsByViewId.get(id).stream().reduce(0, Math::max) + 1);
         Set<Map<Integer, Integer>> combinations = new LinkedHashSet<>(List.of(current, least));
         Queue<Map<Integer, Integer>> unvisited = new ArrayDeque<>(List.of(current));
         while (!unvisited.isEmpty() && combinations.size() < MAX_COLUMN_COUNT_COMBINATIONS) {

@@ -19,7 +19,10 @@ public final class FeatureVersion {
     /** The LIMIT or OFFSET of a new view inherits the order of a subquery that has a limit of its own. */
     public static final int INHERITED_LIMIT_ORDER = 2;
 
-    /** Corrects regular expressions, numeric roots, powers and logarithms, and truncating casts to {@code char(n)}. */
+    /**
+     * Corrects regular expressions, numeric roots, powers and logarithms, {@code to_char}, {@code greatest} and {@code
+     * least} of {@code char(n)}, truncating casts to {@code char(n)}, and casts to {@code name}.
+     */
     public static final int CORRECTED_FUNCTIONS = 2;
 
     /** The controller's leader contacts the nodes that are silent. */
@@ -33,6 +36,9 @@ public final class FeatureVersion {
 
     /** A view evaluates an expression that can fail only in a branch that is taken, and on rows of its input. */
     public static final int GUARDED_VIEW_EXPRESSIONS = 2;
+
+    /** Corrects USING columns, sorts with COLLATE, set operations without columns, and checks of widened integers. */
+    public static final int CORRECTED_BINDING = 2;
 
     public static final int LATEST = 2;
 

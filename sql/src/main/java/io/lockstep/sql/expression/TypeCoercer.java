@@ -62,6 +62,16 @@ final class TypeCoercer {
             SqlType truncated = new SqlType(TypeKind.VARCHAR, target.typmod(), target.isArray());
             return createCast(createCast(expression, truncated, true), target, true);
         }
+        if (target.is(TypeKind.NAME) && featureVersion >= FeatureVersion.CORRECTED_FUNCTIONS) {
+            // PostgreSQL removes the padding, and converts a boolean by its output function.
+            if (source.is(TypeKind.BPCHAR)) {
+                return createCast(createCast(expression, SqlType.TEXT, isExplicit), target, isExplicit);
+            }
+            if (source.is(TypeKind.BOOLEAN)) {
+                return createCast(
+                        new Expression.Call("boolout(bool)", List.of(expression), SqlType.TEXT), target, isExplicit);
+            }
+        }
         return createCast(expression, target, isExplicit);
     }
 

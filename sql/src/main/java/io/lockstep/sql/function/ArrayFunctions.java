@@ -4,9 +4,11 @@ import io.lockstep.sql.type.Series;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TextFormat;
 import io.lockstep.sql.type.TypeKind;
+import io.lockstep.sql.type.Typmods;
 import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.sql.type.Values;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -35,7 +37,7 @@ final class ArrayFunctions {
                     defineSearches(functions, typed);
                 }
                 if (kind != TypeKind.JSONB && kind != TypeKind.JSON) {
-                    defineExtremes(functions, typed);
+                    defineExtremes(functions, typed, ValueCosts::compareMetered);
                 }
             }
         }
@@ -108,19 +110,24 @@ final class ArrayFunctions {
                 (values, _) -> concatenateArrays(Collections.singletonList(values[0]), values[1]));
     }
 
-    private static void defineExtremes(FunctionDefinitions functions, UnaryOperator<String> typed) {
+    /** Trailing spaces do not count in the order of {@code bpchar}. */
+    static void defineRevisions(FunctionDefinitions functions) {
+        defineExtremes(
+                functions,
+                declaration -> declaration.replace("T", "bpchar"),
+                Comparator.comparing(value -> Typmods.apply(value, SqlType.BPCHAR, false), ValueCosts::compareMetered));
+    }
+
+    private static void defineExtremes(
+            FunctionDefinitions functions, UnaryOperator<String> typed, Comparator<Object> order) {
         functions.addUnary(
                 typed.apply("greatest(T[]): T"),
-                (List<?> values) -> values.stream()
-                        .filter(Objects::nonNull)
-                        .max(ValueCosts::compareMetered)
-                        .orElse(null));
+                (List<?> values) ->
+                        values.stream().filter(Objects::nonNull).max(order).orElse(null));
         functions.addUnary(
                 typed.apply("least(T[]): T"),
-                (List<?> values) -> values.stream()
-                        .filter(Objects::nonNull)
-                        .min(ValueCosts::compareMetered)
-                        .orElse(null));
+                (List<?> values) ->
+                        values.stream().filter(Objects::nonNull).min(order).orElse(null));
     }
 
     private static void defineSearches(FunctionDefinitions functions, UnaryOperator<String> typed) {

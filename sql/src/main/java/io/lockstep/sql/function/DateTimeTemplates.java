@@ -3,6 +3,7 @@ package io.lockstep.sql.function;
 import com.google.common.base.Strings;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.type.DateTimes;
 import io.lockstep.sql.type.TextBuilder;
 import java.time.LocalDateTime;
@@ -24,21 +25,25 @@ final class DateTimeTemplates {
             Pattern.compile("(\"(?:[^\"\\\\]++|\\\\.)*+\"?|\\\\\")|(FM|fm)?(Month|Mon|Day|Dy|" + PATTERNS + "|"
                     + PATTERNS.toLowerCase(Locale.ROOT) + ")(TH|th|SP)?");
 
+    /** Also matches an FM that no pattern follows. The character after it, unless it starts a quotation, is literal. */
+    private static final Pattern CORRECTED_TOKEN = Pattern.compile(TOKEN.pattern() + "|(?:FM|fm)([^\"\\\\]?)");
+
     private static final long UNITS_PER_TOKEN = 200;
 
     private DateTimeTemplates() {}
 
     static void define(FunctionDefinitions functions) {
+        Pattern tokens = functions.getFeatureVersion() >= FeatureVersion.CORRECTED_FUNCTIONS ? CORRECTED_TOKEN : TOKEN;
         functions.addBinary(
                 "to_char(timestamp, text): text",
-                (Long timestamp, String template) -> formatTimestamp(timestamp, template));
+                (Long timestamp, String template) -> formatTimestamp(timestamp, template, tokens));
         functions.addStable(
                 "to_char(timestamptz, text): text",
                 (values, context) -> formatTimestamp(
-                        DateTimes.convertToLocal((Long) values[0], context.getTimeZone()), (String) values[1]));
+                        DateTimes.convertToLocal((Long) values[0], context.getTimeZone()), (String) values[1], tokens));
     }
 
-    private static @Nullable String formatTimestamp(long timestamp, String template) {
+    private static @Nullable String formatTimestamp(long timestamp, String template, Pattern tokens) {
         if (DateTimes.isInfinite(timestamp) || template.isEmpty()) {
             return null;
         }
@@ -46,17 +51,19 @@ final class DateTimeTemplates {
         WorkMeter.chargeWork(UNITS_PER_TOKEN * template.length());
         TextBuilder output = new TextBuilder();
         int copiedIndex = 0;
-        for (Matcher token = TOKEN.matcher(new MeteredText(template, 1)); token.find(); copiedIndex = token.end()) {
-            output.append(template, copiedIndex, token.start())
-                    .append(
-                            token.group(1) != null
-                                    ? token.group(1).replaceAll("\\\\(.)|\"", "$1")
-                                    : formatField(
-                                            time,
-                                            token.group(3) + Strings.nullToEmpty(token.group(4)),
-                                            token.group(2) == null));
+        for (Matcher token = tokens.matcher(new MeteredText(template, 1)); token.find(); copiedIndex = token.end()) {
+            output.append(template, copiedIndex, token.start()).append(formatToken(time, token));
         }
         return output.append(template, copiedIndex, template.length()).build();
+    }
+
+    private static String formatToken(LocalDateTime time, Matcher token) {
+        if (token.group(1) != null) {
+            return token.group(1).replaceAll("\\\\(.)|\"", "$1");
+        }
+        return token.group(3) != null
+                ? formatField(time, token.group(3) + Strings.nullToEmpty(token.group(4)), token.group(2) == null)
+                : token.group(5);
     }
 
     private static String formatField(LocalDateTime time, String pattern, boolean isPadded) {

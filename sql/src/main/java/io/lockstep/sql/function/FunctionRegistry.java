@@ -72,6 +72,8 @@ public final class FunctionRegistry {
         NumericFunctions.define(definitions);
         RegexFunctions.define(definitions);
         JsonFunctions.define(definitions);
+        DateTimeTemplates.define(definitions);
+        ArrayFunctions.defineRevisions(definitions);
         return definitions.build();
     }
 }

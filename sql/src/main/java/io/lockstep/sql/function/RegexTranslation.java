@@ -5,7 +5,6 @@ import com.google.common.collect.Range;
 import com.google.common.primitives.Ints;
 import io.lockstep.sql.SqlException;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -15,10 +14,13 @@ import java.util.stream.IntStream;
 final class RegexTranslation {
     private static final String ESCAPE = "\\\\(?:x\\p{XDigit}+|u\\p{XDigit}{4}|U\\p{XDigit}{8}|.)";
     private static final Pattern ATOM = Pattern.compile(ESCAPE + "|.", Pattern.DOTALL);
-    private static final Pattern TOKEN = Pattern.compile(
-            "(?<bracket>\\[\\^?+]?+(?:\\[:[^]]*:]|\\\\.|[^]\\\\])*+])|(?<quantifier>(?:[*+?]|\\{\\d+,\\d*})\\??)"
-                    + "|\\{\\d+}\\??|\\(\\?(?:<?[=!]|:|[a-z]+\\))|" + ATOM.pattern(),
-            Pattern.DOTALL);
+    private static final Pattern TOKEN = compileTokenPattern("");
+
+    /** A collating element or equivalence class within brackets. In collation C each stands for one character. */
+    private static final String ELEMENT = "\\[\\..+?\\.]|\\[=.+?=]|";
+
+    private static final Pattern CORRECTED_TOKEN = compileTokenPattern(ELEMENT);
+    private static final Pattern CORRECTED_MEMBER = Pattern.compile(ELEMENT + ATOM.pattern(), Pattern.DOTALL);
 
     /**
      * RE2 turns {@code [Yy]} into a case-insensitive literal, and confuses that with {@code Y} when it factors adjacent
@@ -39,7 +41,7 @@ final class RegexTranslation {
     RegexTranslation(String regex, boolean ignoresCase, boolean isCorrected) {
         this.isCorrected = isCorrected;
         this.ignoresCase = ignoresCase;
-        for (Matcher token = TOKEN.matcher(regex); token.find(); ) {
+        for (Matcher token = (isCorrected ? CORRECTED_TOKEN : TOKEN).matcher(regex); token.find(); ) {
             if (token.group("bracket") != null) {
                 output.append(translateBracket(token.group()));
             } else if (token.group("quantifier") != null || token.group().equals("|")) {
@@ -57,8 +59,23 @@ final class RegexTranslation {
         }
     }
 
-    private static String mapAtoms(String text, UnaryOperator<String> mapper) {
-        return ATOM.matcher(text).replaceAll(atom -> Matcher.quoteReplacement(mapper.apply(atom.group())));
+    private static Pattern compileTokenPattern(String furtherMembers) {
+        return Pattern.compile(
+                "(?<bracket>\\[\\^?+]?+(?:" + furtherMembers + "\\[:[^]]*:]|\\\\.|[^]\\\\])*+])"
+                        + "|(?<quantifier>(?:[*+?]|\\{\\d+,\\d*})\\??)|\\{\\d+}\\??|\\(\\?(?:<?[=!]|:|[a-z]+\\))|"
+                        + ATOM.pattern(),
+                Pattern.DOTALL);
+    }
+
+    private static String translateMember(String member) {
+        if (!member.startsWith("[") || member.length() == 1) {
+            return member.startsWith("\\") ? translateEscape(member, true) : member;
+        }
+        String element = member.substring(2, member.length() - 2);
+        if (element.codePointCount(0, element.length()) != 1) {
+            throw SqlException.unsupported("the collating element " + member + " in a regular expression");
+        }
+        return "\\x{%x}".formatted(element.codePointAt(0));
     }
 
     String getOutput() {
@@ -108,9 +125,9 @@ final class RegexTranslation {
 
     private String translateBracket(String bracket) {
         String opening = bracket.startsWith("[^") ? "[^" : "[";
-        String members = mapAtoms(
-                        bracket.substring(opening.length(), bracket.length() - 1),
-                        atom -> atom.startsWith("\\") ? translateEscape(atom, true) : atom)
+        String members = (isCorrected ? CORRECTED_MEMBER : ATOM)
+                .matcher(bracket.substring(opening.length(), bracket.length() - 1))
+                .replaceAll(member -> Matcher.quoteReplacement(translateMember(member.group())))
                 .replaceFirst("^]", "\\\\]");
         if (!ignoresCase) {
             return opening + members + "]";

@@ -1,14 +1,18 @@
 package io.lockstep.sql.parser;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionFactory;
+import io.lockstep.sql.syntax.FromItem;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Operations on SQL text that need only its tokens. */
@@ -91,6 +95,42 @@ public final class SqlText {
                 ? null
                 : new Shape(
                         sql.append(statement, copiedLength, statement.length()).toString(), types, literals);
+    }
+
+    /**
+     * Replaces the names of those {@code references} of {@code query} that {@code newNamesByOldName} has. The old name
+     * becomes the alias, because it may qualify columns.
+     */
+    public static String renameRelations(
+            String query, Set<FromItem.Named> references, Map<String, String> newNamesByOldName) {
+        Map<Integer, FromItem.Named> referencesByStart =
+                Maps.uniqueIndex(references, reference -> reference.name().position() - 1);
+        StringBuilder result = new StringBuilder();
+        SqlLexer lexer = new SqlLexer(query);
+        int copiedLength = 0;
+        boolean acceptsAlias = true;
+        for (Lexeme token = lexer.readToken(); token.kind() != Lexeme.Kind.END; token = lexer.readToken()) {
+            FromItem.Named reference = referencesByStart.get(token.start());
+            String newName = reference == null
+                    ? null
+                    : newNamesByOldName.get(reference.name().name());
+            if (reference != null && newName != null) {
+                // The schema keeps a WITH query from hiding the new name.
+                result.append(query, copiedLength, token.start())
+                        .append("public.")
+                        .append(Identifiers.quote(newName));
+                if (acceptsAlias && reference.alias() == null) {
+                    result.append(" AS ")
+                            .append(Identifiers.quote(reference.name().name()));
+                }
+                for (int i = 0; i < 2 && reference.name().schema() != null; i++) {
+                    token = lexer.readToken();
+                }
+                copiedLength = token.end();
+            }
+            acceptsAlias = token.is("only") ? acceptsAlias : !token.is("table");
+        }
+        return result.append(query, copiedLength, query.length()).toString();
     }
 
     /** Returns null if the type of {@code literal} depends on its sign. */

@@ -137,7 +137,9 @@ final class TermParser {
             }
             case COLLATE -> {
                 parseCollation(tokens);
-                yield left;
+                yield left instanceof Term.ColumnName column
+                        ? new Term.ColumnName(column.qualifier(), column.name(), column.position(), true)
+                        : left;
             }
             case POSTFIX -> tokens.accept("::") ? new Term.Cast(left, TypeParser.parse(tokens)) : parseSubscript(left);
             default -> parseRightOperand(readOperator(), left, precedence);

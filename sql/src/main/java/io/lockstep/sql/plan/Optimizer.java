@@ -72,7 +72,9 @@ public final class Optimizer {
     /** Merges projections, removes those that change nothing, and moves them above limits. */
     private static Plan simplify(Plan plan) {
         Plan node = Plans.mapInputs(plan, Optimizer::simplify);
-        if (node instanceof Plan.Limit limit && limit.input() instanceof Plan.Project project) {
+        if (node instanceof Plan.Limit limit
+                && limit.input() instanceof Plan.Project project
+                && (limit.offset() == null || !hasSideEffects(project))) {
             return new Plan.Project(
                     simplify(new Plan.Limit(project.input(), limit.count(), limit.offset())), project.expressions());
         }
@@ -89,6 +91,12 @@ public final class Optimizer {
                         && project.expressions().equals(Plans.getColumnReferences(project.input()))
                 ? project.input()
                 : node;
+    }
+
+    /** PostgreSQL also makes such calls for the rows that OFFSET skips. */
+    private static boolean hasSideEffects(Plan.Project project) {
+        return project.expressions().stream()
+                .anyMatch(output -> Expressions.anyMatch(output, Expressions::isSideEffectCall));
     }
 
     /** Returns whether substituting {@code definitions} into {@code users} evaluates no computation twice. */

@@ -1,5 +1,6 @@
 package io.lockstep.sql.plan;
 
+import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Table;
@@ -224,6 +225,11 @@ public final class Plans {
 
     public static <T> List<T> mapAll(List<T> elements, UnaryOperator<T> mapper) {
         return elements.stream().map(mapper).toList();
+    }
+
+    /** Returns bytes that are equal for plans with the same operators and inputs. Literals may be arrays. */
+    public static byte[] computeFingerprint(Plan plan) {
+        return Codec.of(Plan.class).encode(stripTables(plan));
     }
 
     /** Removes what does not affect a scan's rows, so that the results are equal across a renamed or added column. */

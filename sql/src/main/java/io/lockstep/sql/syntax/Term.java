@@ -7,7 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A scalar expression. LIKE, subscripts and keyword-style calls such as EXTRACT are already operators and calls. */
 public sealed interface Term {
-    record ColumnName(@Nullable String qualifier, String name, int position) implements Term {}
+    record ColumnName(@Nullable String qualifier, String name, int position, boolean hasCollation) implements Term {
+        public ColumnName(@Nullable String qualifier, String name, int position) {
+            this(qualifier, name, position, false);
+        }
+    }
 
     /** {@code *} or {@code qualifier.*}. */
     record Star(@Nullable String qualifier) implements Term {}

@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.analyzer.ViewText;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.Index;
@@ -63,8 +64,9 @@ final class CatalogFunctions {
         functions.put("pg_get_expr", (_, arguments) -> arguments[0]);
         functions.put(
                 "pg_get_viewdef",
-                (catalog, arguments) ->
-                        findRelation(catalog, arguments[0]) instanceof View view ? view.sql() + ";" : null);
+                (catalog, arguments) -> findRelation(catalog, arguments[0]) instanceof View view
+                        ? ViewText.formatQuery(catalog, view) + ";"
+                        : null);
         functions.put("pg_get_indexdef", CatalogFunctions::getIndexDefinition);
         functions.put("pg_get_constraintdef", CatalogFunctions::getConstraintDefinition);
         functions.put(

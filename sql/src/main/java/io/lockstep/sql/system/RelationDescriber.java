@@ -1,5 +1,6 @@
 package io.lockstep.sql.system;
 
+import io.lockstep.sql.analyzer.ViewText;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.ForeignKey;
@@ -115,7 +116,7 @@ final class RelationDescriber {
                 .set("matviewname", view.name())
                 .set("matviewowner", owner)
                 .set("hasindexes", indexedIds.contains(view.id()))
-                .set("definition", view.sql());
+                .setLazily("definition", () -> ViewText.formatQuery(catalog, view));
         for (int i = 0; i < view.columns().size(); i++) {
             addAttribute(
                     view, i, view.columns().get(i).name(), view.columns().get(i).type());

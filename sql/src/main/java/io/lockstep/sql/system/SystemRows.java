@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the rows of one system relation. Rows that are added to any other relation are discarded. */
@@ -36,6 +37,11 @@ final class SystemRows {
 
         private Row(Object @Nullable [] values) {
             this.values = values;
+        }
+
+        /** Calls {@code value} only if the row is not discarded. */
+        Row setLazily(String column, Supplier<Object> value) {
+            return values == null ? this : set(column, value.get());
         }
 
         Row set(String column, @Nullable Object value) {

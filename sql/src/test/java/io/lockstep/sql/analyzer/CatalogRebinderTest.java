@@ -19,6 +19,7 @@ import io.lockstep.sql.parser.SqlParser;
 import io.lockstep.sql.parser.SqlText;
 import io.lockstep.sql.plan.BoundStatement;
 import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.PlanPrinter;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.type.SqlType;
 import java.time.ZoneId;
@@ -126,6 +127,77 @@ class CatalogRebinderTest {
                 rebound.getTable(table.id()).columns().get(3).defaultValue());
         assertThatThrownBy(() -> invalidDefault.evaluate(new Object[0], EvaluationContext.EMPTY))
                 .hasMessageContainingAll("default of column \"n\"", "function removed() does not exist");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH q (id, n, other_id, text) AS (SELECT * FROM narrow JOIN (SELECT id, b FROM t) o ON o.id = narrow.id)"
+                        + " SELECT id, text FROM q",
+                "SELECT id FROM (SELECT *, n * 2, -n FROM narrow ORDER BY 4 LIMIT 1) q",
+                "SELECT fourth FROM (SELECT * FROM narrow, t) q (first, second, third, fourth)"
+            })
+    void appendedColumnDoesNotShiftPositions(String query) {
+        execute("CREATE MATERIALIZED VIEW narrow AS SELECT id, n FROM t; CREATE MATERIALIZED VIEW v AS " + query
+                + "; CREATE OR REPLACE MATERIALIZED VIEW narrow AS SELECT id, n, at FROM t");
+
+        assertThat(rebind(schema.getCatalog()).findRelation("v")).isEqualTo(getView("v"));
+    }
+
+    @Test
+    void positionIsRecoveredFromAPlanOfAnotherBinderOrRefused() {
+        String query = "SELECT %s AS result FROM (SELECT *, n * 2, -n FROM narrow) q (a, b, c, d)";
+        execute("CREATE MATERIALIZED VIEW narrow AS SELECT id, n FROM t; CREATE MATERIALIZED VIEW v AS "
+                + query.formatted("d")
+                + "; CREATE OR REPLACE MATERIALIZED VIEW narrow AS SELECT id, n, at FROM t");
+
+        View recovered =
+                (View) rebind(replaceViewText(query.formatted("d::text"))).findRelation("v");
+        View ambiguous =
+                (View) rebind(replaceViewText(query.formatted("abs(d)"))).findRelation("v");
+
+        assertThat(PlanPrinter.print(recovered.plan(), _ -> List.of()).toString())
+                .contains("-")
+                .doesNotContain("*");
+        assertThat(recovered.bindingError()).isNull();
+        assertThat(ambiguous.bindingError()).contains("how many columns");
+    }
+
+    @Test
+    void unusedWithQueryMayNameARemovedTable() {
+        execute("""
+                CREATE TABLE removed (id int PRIMARY KEY);
+                CREATE MATERIALIZED VIEW v AS WITH a AS (TABLE removed), b AS (TABLE a) SELECT id FROM t;
+                DROP TABLE removed
+                """);
+
+        assertThat(rebind(schema.getCatalog()).findRelation("v")).isEqualTo(getView("v"));
+    }
+
+    @Test
+    void checkOfAWidenedColumnKeepsItsCasts() {
+        execute("""
+                CREATE TABLE codes (fixed char(5) PRIMARY KEY, code varchar(5), n int, CHECK (code <> fixed AND n * 2 > 0));
+                ALTER TABLE codes ALTER code TYPE text, ALTER n TYPE bigint
+                """);
+
+        assertThat(rebind(schema.getCatalog()).findTable("codes"))
+                .isEqualTo(schema.getCatalog().findTable("codes"));
+    }
+
+    @Test
+    void shownQueryHasTheCurrentRelationNames() {
+        execute("""
+                CREATE MATERIALIZED VIEW v AS WITH t AS (TABLE t) SELECT t.id FROM t JOIN public.t u USING (id);
+                CREATE MATERIALIZED VIEW w AS SELECT v.id AS t FROM v, ONLY t;
+                ALTER TABLE t RENAME TO "New";
+                ALTER MATERIALIZED VIEW v RENAME TO t
+                """);
+
+        assertThat(ViewText.formatQuery(schema.getCatalog(), getView("t")))
+                .isEqualTo("WITH t AS (TABLE public.\"New\") SELECT t.id FROM t JOIN public.\"New\" u USING (id)");
+        assertThat(ViewText.formatQuery(schema.getCatalog(), getView("w")))
+                .isEqualTo("SELECT v.id AS t FROM public.t AS v, ONLY public.\"New\" AS t");
     }
 
     private void execute(String script) {

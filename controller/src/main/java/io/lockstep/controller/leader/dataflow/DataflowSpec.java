@@ -5,7 +5,6 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.layout.IndexLayout;
-import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -93,7 +92,7 @@ public record DataflowSpec(
         DataflowDefinition definition = dataflow.definition();
         return definition.indexId() == indexId
                 && (definition.flat() ? needsFlatLayout() : !flat)
-                && Arrays.equals(computeFingerprint(definition.plan()), computeFingerprint(plan))
+                && Arrays.equals(Plans.computeFingerprint(definition.plan()), Plans.computeFingerprint(plan))
                 && definition.hasLayoutOf(compilerVersion);
     }
 
@@ -114,10 +113,5 @@ public record DataflowSpec(
 
     private boolean needsFlatLayout() {
         return flat || !IndexLayout.canPlanLookups(plan, keys);
-    }
-
-    /** Compares encodings because literals may be arrays. */
-    private static byte[] computeFingerprint(Plan plan) {
-        return Codec.of(Plan.class).encode(Plans.stripTables(plan));
     }
 }

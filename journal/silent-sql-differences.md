@@ -1,0 +1,29 @@
+# Rare statements silently differed from PostgreSQL
+
+Independent model testers of SQL and of the libraries found these by comparison with PostgreSQL. Each has a row in `sql-differences.csv`,
+which failed before its fix; `edge-cases.sql` compares neighbouring cases with a real PostgreSQL.
+
+| Statement | Cause | Fix | Feature version |
+| --- | --- | --- | --- |
+| `jsonb_agg(DISTINCT x)` | It compared and sorted the JSON texts | `to_jsonb(array_agg(DISTINCT x))` | |
+| `nextval` with `OFFSET` | The projection moved above the limit | It stays if it has a side effect | |
+| Two equal volatile items, one a sort key | The second was postponed | It reads the key, as in PostgreSQL | |
+| A scalar subquery in an untaken branch of a keyed read | The shard computes all scans of the request | The gateway computes an output that can fail. A failing filter still runs on the shard | |
+| `current_setting` or `clock_timestamp` before a function that waits | The statement starts again after the wait, and replayed only the calls with side effects | `SessionReads` replays these reads too, and the time zone | |
+| `pg_matviews.definition` after a rename | It showed the stored text | `ViewText` binds the text to find the relation names | |
+| `USING` of numerics | It always showed the left column | An inner join shows the one that needs no conversion | 2 |
+| `ORDER BY x COLLATE "C"` | The parser dropped the clause, so `x` named an output | It prefers the input column | 2 |
+| A set operation without columns | Grouping without keys gives one row | It groups by a constant | 2 |
+| A check of a widened integer | It kept its operators | It is bound again, unless a shift or `to_hex` could make stored rows violate it | 2 |
+| `greatest` of `char(n)`, a lone `FM`, `[[.a.]]`, casts to `name` | Missing rules | Function revisions and further casts | 2 |
+
+The upgrade rebuilds the views that call `to_char`, or `greatest` or `least` of `char(n)`.
+
+## Not fixed
+
+- RE2 finds the longest match, but splits it among the groups by the order of the alternatives. PostgreSQL's rule needs another engine.
+- A write evaluates `nextval` and subqueries in untaken branches, as the manual says. The gateway computes them before the shard
+  reads the row that selects the branch.
+- A cascade may remove the child of a `NO ACTION` key. PostgreSQL's error depends on the order of its triggers, and no orphan remains here.
+- `=` and `@>` refuse stored `jsonb` beyond the limits. A comparison has no signature that could carry a revision, and a view that
+  met such a value on both releases would retract rows that it never had.
