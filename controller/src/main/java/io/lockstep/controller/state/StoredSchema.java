@@ -39,9 +39,9 @@ public record StoredSchema(
         return new StoredSchema(next, checkedTables, callCounts);
     }
 
-    /** A provisional change needs no earlier definition, because its lock has an undo record. */
     private static boolean isPinned(Catalog catalog, int tableId) {
         return catalog.tableLocks().stream()
-                .anyMatch(lock -> lock.undo() == null && lock.pinnedIds().contains(tableId));
+                .anyMatch(lock -> lock.pinnedIds().contains(tableId)
+                        || (lock.undo() != null && lock.undo().changedIds().contains(tableId)));
     }
 }

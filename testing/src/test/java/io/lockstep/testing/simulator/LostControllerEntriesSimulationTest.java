@@ -10,7 +10,10 @@ import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.simulation.SimulatedNetwork;
 import io.lockstep.sql.catalog.CatalogChange;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +131,44 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
         assertThat(session.queryInt("SELECT count(*) FROM lines WHERE k = 1 AND v = 9"))
                 .isEqualTo(2);
         assertThat(session.execute("SELECT indexname FROM pg_indexes")).isEqualTo("lines_pkey");
+    }
+
+    @Test
+    void constraintWhoseTransactionTheSurvivingShardsMissedIsRemoved() {
+        startCluster(5, DEFAULT_SETTINGS, id -> switch (id) {
+            case 2 -> List.of(Role.CONTROLLER);
+            case 4 -> List.of(Role.GATEWAY);
+            default -> List.of(Role.values());
+        });
+        // The interceptor sees only the commands of a node that does not lead the controller.
+        openSession(0).execute("CREATE TABLE orders (id int PRIMARY KEY, amount int)");
+        runForSeconds(10);
+        ScriptedSession session = openSession(4);
+        int key = session.findKeyOfShard(
+                session.queryInt("SELECT min(shard_id) FROM lockstep.shards WHERE leader_node_id <> " + DATA_NODE_ID));
+        session.execute(
+                "INSERT INTO orders VALUES (" + key + ", -5)",
+                "BEGIN",
+                "DELETE FROM orders WHERE id = " + key,
+                "ALTER TABLE orders ADD CHECK (amount > 0)");
+        // The second command follows the provisional change, and precedes the commit of the rows.
+        Set<UUID> requestIds = new HashSet<>();
+        simulation.network().setInterceptor((_, _, message) -> {
+            if (message instanceof RpcEndpoint.Request request
+                    && request.body() instanceof ControllerMessage.Execute execute) {
+                requestIds.add(execute.requestId());
+            }
+            return message;
+        });
+        session.sendQuery("COMMIT");
+        simulation.runUntil(() -> requestIds.size() > 1, Duration.ofSeconds(5));
+        simulation.node(DATA_NODE_ID).crash();
+        assertThat(session.awaitResult()).isEmpty();
+        runForSeconds(5);
+        session = forceRecovery();
+
+        assertThat(session.queryInt("SELECT amount FROM orders")).isEqualTo(-5);
+        assertThat(countChecks(session)).isZero();
     }
 
     @Test
