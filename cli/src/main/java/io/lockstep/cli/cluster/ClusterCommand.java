@@ -85,7 +85,7 @@ public final class ClusterCommand {
                         option.longestName().substring("--".length()),
                         option.getValue().toString());
             }
-            options.keySet().removeAll(List.of("data-dir", DataLossOption.NAME));
+            options.keySet().removeAll(List.of("data-dir", DataLossOption.NAME, DataLossOption.SURVIVORS_NAME));
             LocalCluster cluster = LocalCluster.configure(directory.path, options);
             cluster.start(dataLoss);
             printStatus(cluster);

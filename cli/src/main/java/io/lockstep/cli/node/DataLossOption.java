@@ -12,6 +12,7 @@ import picocli.CommandLine.Option;
 /** The operator's override of the restart rule, for when a majority of replicas is permanently lost. */
 public final class DataLossOption {
     public static final String NAME = "unsafe-accept-data-loss";
+    public static final String SURVIVORS_NAME = "surviving-nodes";
 
     @Option(
             names = "--" + NAME,
@@ -23,7 +24,7 @@ public final class DataLossOption {
     private @Nullable List<Integer> lostNodeIds;
 
     @Option(
-            names = "--surviving-nodes",
+            names = "--" + SURVIVORS_NAME,
             split = ",",
             paramLabel = "NODE_ID",
             description = "With --" + NAME + ": wait for these nodes, even if they joined after this one was cut off.")
