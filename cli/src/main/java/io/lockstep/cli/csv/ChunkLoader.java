@@ -77,13 +77,17 @@ final class ChunkLoader {
                 "cannot resume: the file lacks the primary key, so it is unknown which of %s were imported",
                 lines);
         journal.markStarted(chunk.index());
+        boolean hasWritten = false;
         try {
-            insertedRowCount.addAndGet(
-                    wasInterrupted || skipsExistingRows
-                            ? insertMissingRows(database, chunk)
-                            : copyRows(database, chunk));
+            for (List<CsvFile.Row> rows : SelfReferences.fromTable(table).splitAtReferences(chunk.rows(), converter)) {
+                insertedRowCount.addAndGet(
+                        wasInterrupted || skipsExistingRows
+                                ? insertMissingRows(database, rows)
+                                : copyRows(database, rows));
+                hasWritten = true;
+            }
         } catch (SQLException e) {
-            boolean mayHaveWritten = mayHaveWritten(e);
+            boolean mayHaveWritten = hasWritten || mayHaveWritten(e);
             if (!mayHaveWritten) {
                 journal.markAborted(chunk.index());
             }
@@ -107,9 +111,9 @@ final class ChunkLoader {
                 || String.valueOf(failure.getMessage()).contains("already committed");
     }
 
-    private long copyRows(Database database, Chunk chunk) throws IOException, SQLException {
-        StringBuilder text = new StringBuilder(CHUNK_CHARACTERS);
-        for (CsvFile.Row row : chunk.rows()) {
+    private long copyRows(Database database, List<CsvFile.Row> rows) throws IOException, SQLException {
+        StringBuilder text = new StringBuilder();
+        for (CsvFile.Row row : rows) {
             Object[] values = converter.convert(row);
             for (int column : columns) {
                 if (values[column] != null) {
@@ -127,14 +131,14 @@ final class ChunkLoader {
                         new ByteArrayInputStream(text.toString().getBytes(UTF_8)));
     }
 
-    private long insertMissingRows(Database database, Chunk chunk) throws SQLException {
+    private long insertMissingRows(Database database, List<CsvFile.Row> rows) throws SQLException {
         String sql = "INSERT INTO %s OVERRIDING SYSTEM VALUE VALUES %s ON CONFLICT %s DO NOTHING"
                 .formatted(
                         Database.formatTarget(table, columns),
                         formatPlaceholders(),
                         Database.formatColumns(table, table.primaryKey()));
         try (PreparedStatement insert = database.connection().prepareStatement(sql)) {
-            for (CsvFile.Row row : chunk.rows()) {
+            for (CsvFile.Row row : rows) {
                 bindValues(insert, row);
                 insert.addBatch();
             }

@@ -83,7 +83,12 @@ record ColumnMapping(Table table, List<Integer> columnByField) {
 
     /** Returns whether a row gets the same primary key in every import. */
     boolean determinesPrimaryKey() {
-        return table.primaryKey().stream()
+        return determinesColumns(table.primaryKey());
+    }
+
+    /** Returns whether each of {@code columns} is in the file, or has the same default in every row. */
+    boolean determinesColumns(List<Integer> columns) {
+        return columns.stream()
                 .filter(column -> !columnByField.contains(column))
                 .map(table.columns()::get)
                 .allMatch(

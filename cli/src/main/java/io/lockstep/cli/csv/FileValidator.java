@@ -1,10 +1,13 @@
 package io.lockstep.cli.csv;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Collections2;
 import com.google.common.primitives.Ints;
-import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.KeyCodec;
 import it.unimi.dsi.fastutil.longs.LongOpenHashBigSet;
@@ -29,6 +32,7 @@ final class FileValidator {
     private final RowConverter converter;
     private final int columnCount;
     private final List<UniqueKey> uniqueKeys = new ArrayList<>();
+    private final Map<String, int[]> columnsByKeyName = new LinkedHashMap<>();
     private final Map<Long, String> errorsByLine = new TreeMap<>();
 
     FileValidator(CsvFile file, ColumnMapping mapping, RowConverter converter) {
@@ -36,16 +40,26 @@ final class FileValidator {
         this.converter = converter;
         this.columnCount = mapping.listColumns().size();
         Table table = mapping.table();
-        Map<String, List<Integer>> columnsByName =
-                new LinkedHashMap<>(Map.of(table.primaryKeyName(), table.primaryKey()));
-        table.localIndexes().stream()
-                .filter(Index::isUnique)
-                .forEach(index -> columnsByName.put(index.name(), index.getColumns()));
-        columnsByName.forEach((name, columns) -> {
-            if (mapping.columnByField().containsAll(columns)) {
-                uniqueKeys.add(new UniqueKey(name, Ints.toArray(columns), new LongOpenHashBigSet()));
-            }
-        });
+        addKey(mapping, table.primaryKeyName(), table.primaryKey(), /* isUnique= */ true);
+        table.localIndexes().forEach(index -> addKey(mapping, index.name(), index.getColumns(), index.isUnique()));
+    }
+
+    /** A column that the file lacks has the same value in every row, or else the key is not checked for repetitions. */
+    private void addKey(ColumnMapping mapping, String name, List<Integer> columns, boolean isUnique) {
+        int[] presentColumns = Ints.toArray(Collections2.filter(columns, mapping.columnByField()::contains));
+        columnsByKeyName.put(name, presentColumns);
+        if (isUnique && mapping.determinesColumns(columns) && !hasNullDefault(mapping, columns)) {
+            uniqueKeys.add(new UniqueKey(name, presentColumns, new LongOpenHashBigSet()));
+        }
+    }
+
+    private static boolean hasNullDefault(ColumnMapping mapping, List<Integer> columns) {
+        return columns.stream()
+                .filter(column -> !mapping.columnByField().contains(column))
+                .map(column ->
+                        requireNonNull(mapping.table().columns().get(column).defaultValue()))
+                .anyMatch(value ->
+                        ExpressionCompiler.compile(value).evaluate(new Object[0], EvaluationContext.EMPTY) == null);
     }
 
     /** Returns the number of rows, or throws an {@link IllegalArgumentException} that lists the first errors. */
@@ -64,7 +78,9 @@ final class FileValidator {
                     rowCount++) {
                 CsvFile.Row row = rows.next();
                 try {
-                    checkUniqueKeys(row.lineNumber(), converter.convert(row));
+                    Object[] values = converter.convert(row);
+                    checkKeySizes(row.lineNumber(), values);
+                    checkUniqueKeys(row.lineNumber(), values);
                 } catch (IllegalArgumentException e) {
                     errorsByLine.put(row.lineNumber(), e.getMessage());
                 }
@@ -84,6 +100,15 @@ final class FileValidator {
         List<SqlType> types = converter.listValueTypes(row);
         // A single value is a title, unless the file has just one column, and that cannot hold text.
         return types.size() > 1 || (columnCount == 1 && types.stream().anyMatch(type -> !type.isString()));
+    }
+
+    private void checkKeySizes(long lineNumber, Object[] values) {
+        columnsByKeyName.forEach((name, columns) -> checkArgument(
+                KeyCodec.encodeColumns(values, columns).length <= Table.MAX_KEY_BYTES,
+                "line %s: the key of \"%s\" exceeds the limit of %s bytes",
+                lineNumber,
+                name,
+                Table.MAX_KEY_BYTES));
     }
 
     private void checkUniqueKeys(long lineNumber, Object[] values) throws IOException {

@@ -185,7 +185,8 @@ public final class ImportCommand implements Callable<Integer> {
                 RowProgress progress = new RowProgress("Importing", rowCount)) {
             ParallelLoader.loadAll(
                     target.parseUrl(),
-                    connectionCount,
+                    // A row may reference one of the previous chunk.
+                    SelfReferences.fromTable(mapping.table()).foreignKeys().isEmpty() ? connectionCount : 1,
                     ChunkLoader.splitIntoChunks(rows.iterator()),
                     (database, chunk) -> {
                         loader.load(database, chunk);

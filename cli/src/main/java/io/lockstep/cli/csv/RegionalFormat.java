@@ -28,6 +28,7 @@ record RegionalFormat(
     private static final String DAY_AND_MONTH =
             TimeSpellings.OPTIONAL_WEEKDAY + "(\\d{1,2})([./,\\s-]+)(\\d{1,2})[./,\\s-]+";
 
+    private static final Pattern ISO_YEAR = Pattern.compile("\\d{4}-");
     private static final Pattern YEAR_LAST_DATE = Pattern.compile(DAY_AND_MONTH + "(\\d{4})(?!\\d)(.*)");
     private static final Pattern YEAR_FIRST_DATE = Pattern.compile("(\\d{4})[./](\\d{1,2})[./](\\d{1,2})\\b(.*)");
     private static final Pattern TWO_DIGIT_YEAR_DATE = Pattern.compile(DAY_AND_MONTH + "\\d{1,2}(?!\\d).*");
@@ -164,7 +165,7 @@ record RegionalFormat(
     }
 
     private String normalizeDate(String text) {
-        if (text.indexOf('-') == "yyyy".length()) {
+        if (ISO_YEAR.matcher(text).lookingAt()) {
             return text;
         }
         checkArgument(

@@ -2,10 +2,11 @@ package io.lockstep.shard.execution;
 
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Table;
 
 /** The size limits of statements and transactions. */
 enum SizeLimit {
-    KEY("key", 8 << 10),
+    KEY("key", Table.MAX_KEY_BYTES),
     ROW("row", 16 << 20),
     TRANSACTION("transaction", WriteSet.MAX_BYTES),
     RESULT("result under one shard key value", 64 << 20);

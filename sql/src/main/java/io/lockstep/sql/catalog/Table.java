@@ -27,6 +27,8 @@ public record Table(
         List<ForeignKey> foreignKeys,
         List<Index> localIndexes)
         implements CatalogObject {
+    /** The limit for the encoding of a primary key, and of the columns of a local index. */
+    public static final int MAX_KEY_BYTES = 8 << 10;
     /** Returns a table without constraints other than its primary key. */
     public static Table of(int id, String name, List<TableColumn> columns, List<Integer> primaryKey) {
         return new Table(id, id, 0, name, columns, name + "_pkey", primaryKey, List.of(), List.of(), List.of());

@@ -177,6 +177,46 @@ class ImportIT {
                 .isEqualTo("10");
     }
 
+    @Test
+    void validationFindsDefaultedAndLongKeys() throws IOException, SQLException {
+        cluster.execute("CREATE TABLE captions (tenant int DEFAULT 1, id text, PRIMARY KEY (tenant, id))");
+        Path file = Files.writeString(directory.resolve("captions.csv"), "id\na\nb\na\n" + "x".repeat(10_000));
+
+        assertThat(runImport("captions", file).output())
+                .contains("nothing was imported", "line 4 repeats the key of line 2", "line 5: the key of");
+    }
+
+    @Test
+    void readsADateWithTwoSeparators() throws IOException, SQLException {
+        cluster.execute("CREATE TABLE days (id int PRIMARY KEY, day date)");
+        runImport("days", Files.writeString(directory.resolve("days.csv"), "id,day\n1,10/2-2024\n2,31/1/2024\n"))
+                .requireSuccess();
+
+        assertThat(LatestRows.queryRow(cluster, "SELECT day FROM days WHERE id = 1"))
+                .isEqualTo("2024-02-10");
+    }
+
+    @Test
+    void loadsRowsThatReferenceEarlierOnes() throws IOException, SQLException {
+        cluster.execute(
+                "CREATE TABLE employees (id int PRIMARY KEY, manager int REFERENCES employees)",
+                "CREATE TABLE replies (post int, id int, parent int, body text, PRIMARY KEY (post, id),"
+                        + " FOREIGN KEY (post, parent) REFERENCES replies)");
+        String employees = IntStream.rangeClosed(2, 20_000)
+                .mapToObj(id -> id + "," + id / 2)
+                .collect(Collectors.joining("\n", "id,manager\n1,\n", ""));
+        String replies = IntStream.rangeClosed(2, 30_000)
+                .mapToObj(id -> "1," + id + "," + (id - 1) + "," + "x".repeat(200))
+                .collect(Collectors.joining("\n", "post,id,parent,body\n1,1,,x\n", ""));
+
+        assertThat(runImport("employees", Files.writeString(directory.resolve("employees.csv"), employees))
+                        .output())
+                .contains("Imported 20000 rows");
+        assertThat(runImport("replies", Files.writeString(directory.resolve("replies.csv"), replies))
+                        .output())
+                .contains("Imported 30000 rows");
+    }
+
     private static Commands.Result runImport(String table, Path file) {
         return Commands.runLockstep("import", "--url", cluster.getUrl(0, 1, 2), table, file.toString());
     }
