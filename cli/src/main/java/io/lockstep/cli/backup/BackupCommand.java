@@ -52,7 +52,8 @@ public final class BackupCommand implements Callable<Integer> {
     private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofMillis(50);
 
     /** The catalog of a cut, and the values of its sequences right after that cut. */
-    private record Snapshot(Catalog catalog, Map<String, Long> sequenceValues) {
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Snapshot(Catalog catalog, byte[] encodedCatalog, Map<String, Long> sequenceValues) {
         /** Returns for each sequence its own value or that in {@code otherValues}, whichever it generates later. */
         Map<String, Long> selectFurthestValues(Map<String, Long> otherValues) {
             Map<String, Long> values = new TreeMap<>(sequenceValues);
@@ -91,8 +92,8 @@ public final class BackupCommand implements Callable<Integer> {
                             .toList())) {
                 throw new IOException("a table was altered, truncated or dropped during the backup; run it again");
             }
-            StoredFile catalogFile = StoredFile.write(
-                    directory, "catalog.bin", Codec.of(Catalog.class).encode(catalog));
+            // The cluster's own release cannot decode what a newer one encodes.
+            StoredFile catalogFile = StoredFile.write(directory, "catalog.bin", snapshot.encodedCatalog());
             Manifest manifest = new Manifest(
                     Manifest.FORMAT_VERSION, Instant.now().toString(), catalogFile, dataFiles, sequenceValues);
             manifest.write(directory);
@@ -110,7 +111,9 @@ public final class BackupCommand implements Callable<Integer> {
             Map<String, Long> earlierValues = fetchSequenceValues(database);
             database.execute("BEGIN READ ONLY");
             try {
-                Snapshot snapshot = new Snapshot(database.fetchCatalog(), fetchSequenceValues(database));
+                byte[] encodedCatalog = database.fetchEncodedCatalog();
+                Snapshot snapshot = new Snapshot(
+                        Codec.of(Catalog.class).decode(encodedCatalog), encodedCatalog, fetchSequenceValues(database));
                 if (!snapshot.selectFurthestValues(earlierValues).equals(snapshot.sequenceValues())) {
                     throw new SQLException(
                             "a sequence was reset at the start of the backup", SqlState.SERIALIZATION_FAILURE);

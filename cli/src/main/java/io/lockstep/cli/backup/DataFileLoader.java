@@ -7,6 +7,7 @@ import io.lockstep.cli.backup.Manifest.DataFile;
 import io.lockstep.cli.transfer.Database;
 import io.lockstep.pgwire.copy.CopyTranscoder;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.storage.KeyCodec;
@@ -15,9 +16,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,21 +39,55 @@ final class DataFileLoader {
     private final Catalog catalog;
     private final ReadWriteLock wideRowLock = new ReentrantReadWriteLock(true);
 
+    private final Set<String> ambiguousTableNames = new ConcurrentSkipListSet<>();
+
     DataFileLoader(Path directory, Catalog catalog) {
         this.directory = directory;
         this.catalog = catalog;
     }
 
-    /** Returns the number of rows. */
+    /** Returns the number of rows. {@link #reloadAmbiguousTables} must follow the last file. */
     long loadFile(Database database, DataFile dataFile) throws IOException, SQLException {
         Table table = requireNonNull(catalog.findTable(dataFile.table()));
+        try {
+            return copyRows(database, table, dataFile, _ -> {});
+        } catch (SQLException e) {
+            if (!SqlState.UNIQUE_VIOLATION.equals(e.getSQLState()) || new PaddedKeys(table).isEmpty()) {
+                throw e;
+            }
+            ambiguousTableNames.add(table.name());
+            return 0;
+        }
+    }
+
+    /** Loads the tables with {@link PaddedKeys} again, which takes memory for every key, and returns a warning for each. */
+    List<String> reloadAmbiguousTables(Database database, List<DataFile> dataFiles) throws IOException, SQLException {
+        List<String> warnings = new ArrayList<>();
+        for (String name : ambiguousTableNames) {
+            Table table = requireNonNull(catalog.findTable(name));
+            PaddedKeys keys = new PaddedKeys(table);
+            database.execute("TRUNCATE " + Database.qualifyName(name));
+            for (DataFile dataFile : dataFiles) {
+                if (dataFile.table().equals(name)) {
+                    copyRows(database, table, dataFile, keys::separateKeys);
+                }
+            }
+            warnings.add(
+                    "%d rows of table \"%s\" repeat a char(n) key except for trailing spaces, and the backup does not say which row had them"
+                            .formatted(keys.getChangedRowCount(), name));
+        }
+        return warnings;
+    }
+
+    private long copyRows(Database database, Table table, DataFile dataFile, Consumer<@Nullable Object[]> editor)
+            throws IOException, SQLException {
         byte[] text = readText(dataFile);
         CopyTranscoder transcoder = new CopyTranscoder(table);
         ByteWriter packed = new ByteWriter();
         boolean hasWideRow = false;
         for (int offset = 0; offset < text.length; ) {
             int rowStart = packed.size();
-            offset = transcoder.writePacked(text, offset, packed);
+            offset = transcoder.writePacked(text, offset, editor, packed);
             hasWideRow |= packed.size() - rowStart > MAX_CONCURRENT_ROW_BYTES;
         }
         String sql = "COPY " + Database.formatTarget(table, table.getVisibleColumns()) + " FROM STDIN";

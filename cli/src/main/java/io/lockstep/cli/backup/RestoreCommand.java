@@ -12,11 +12,13 @@ import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.analyzer.CatalogRebinder;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Sequence;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -53,6 +55,10 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         try (Database database = Database.connect(target.parseUrl(), 0)) {
             Catalog existing = database.fetchCatalog();
+            checkArgument(
+                    existing.featureVersion() <= FeatureVersion.LATEST,
+                    "the cluster has feature version %s; use the command of its release",
+                    existing.featureVersion());
             Catalog catalog =
                     CatalogRebinder.rebindCatalog(saved, existing.featureVersion(), ViewQueryValidator::validate);
             List<String> relationNames =
@@ -75,9 +81,11 @@ public final class RestoreCommand implements Callable<Integer> {
                         manifest.dataFiles().iterator(),
                         (connection, dataFile) -> progress.advance(loader.loadFile(connection, dataFile)));
             }
+            List<String> warnings = new ArrayList<>(loader.reloadAmbiguousTables(database, manifest.dataFiles()));
             restoreSequences(database, catalog, manifest);
             schema.restoreDependents();
-            schema.listWarnings().forEach(warning -> System.err.println("Warning: " + warning));
+            warnings.addAll(schema.listWarnings());
+            warnings.forEach(warning -> System.err.println("Warning: " + warning));
             long viewCount = schema.getRestoredCatalog().views().stream()
                     .filter(view -> view.bindingError() == null)
                     .count();

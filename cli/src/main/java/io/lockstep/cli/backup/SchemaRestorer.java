@@ -10,6 +10,7 @@ import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.InvalidDefinition;
@@ -170,6 +171,7 @@ final class SchemaRestorer {
 
     private void publishCatalog(Catalog catalog) throws SQLException {
         database.execute("ALTER SYSTEM SET restore_catalog = '"
+                + CatalogChange.Restore.formatPrefix(catalog.featureVersion())
                 + Base64.getEncoder().encodeToString(Codec.of(Catalog.class).encode(catalog)) + "'");
     }
 }

@@ -67,7 +67,12 @@ public final class Database implements AutoCloseable {
 
     /** Returns the catalog, which includes the users only for an administrator. */
     public Catalog fetchCatalog() throws SQLException {
-        return Codec.of(Catalog.class).decode((byte[]) queryValue("SELECT definition FROM lockstep.catalog"));
+        return Codec.of(Catalog.class).decode(fetchEncodedCatalog());
+    }
+
+    /** Returns the catalog in the encoding of the node's release. */
+    public byte[] fetchEncodedCatalog() throws SQLException {
+        return (byte[]) queryValue("SELECT definition FROM lockstep.catalog");
     }
 
     public long fetchClusterId() throws SQLException {

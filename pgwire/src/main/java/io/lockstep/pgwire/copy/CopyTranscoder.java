@@ -11,6 +11,7 @@ import io.lockstep.storage.RowCodec;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +41,15 @@ public final class CopyTranscoder {
         encoder.writeLine(output, RowCodec.decode(packedRow, Integer.BYTES, packedRow.length - Integer.BYTES));
     }
 
-    /** Appends the packed form of the line at {@code lineStart} in {@code text}, and returns the start of the next line. */
-    public int writePacked(byte[] text, int lineStart, ByteWriter output) {
+    /**
+     * Appends the packed form of the line at {@code lineStart} in {@code text}, after {@code editor} has seen its values. Returns
+     * the start of the next line.
+     */
+    public int writePacked(byte[] text, int lineStart, Consumer<@Nullable Object[]> editor, ByteWriter output) {
         int lineEnd = decoder.findLineEnd(text, lineStart, text.length);
-        PackedCopyDecoder.writeRow(output, parseLine(text, lineStart, lineEnd));
+        @Nullable Object[] row = parseLine(text, lineStart, lineEnd);
+        editor.accept(row);
+        PackedCopyDecoder.writeRow(output, row);
         return lineEnd + 1;
     }
 

@@ -79,7 +79,12 @@ public sealed interface CatalogChange {
     record Undo(List<CatalogChange> changes) implements CatalogChange {}
 
     /** Adds the missing users of a backup, and its relations under their saved ids. A table that exists keeps its rows. */
-    record Restore(Catalog saved) implements CatalogChange {}
+    record Restore(Catalog saved) implements CatalogChange {
+        /** Returns the text before the encoded catalog, by which a command shows that it knows {@code featureVersion}. */
+        public static String formatPrefix(int featureVersion) {
+            return featureVersion < FeatureVersion.VERSIONED_RESTORE ? "" : featureVersion + ":";
+        }
+    }
 
     /** Raises the {@link FeatureVersion}, and replaces the definitions that bind differently under it. */
     record Upgrade(int featureVersion, List<Table> tables, List<View> views) implements CatalogChange {}

@@ -40,6 +40,9 @@ public final class FeatureVersion {
     /** Corrects USING columns, sorts with COLLATE, set operations without columns, and checks of widened integers. */
     public static final int CORRECTED_BINDING = 2;
 
+    /** A restore proves that it has bound its definitions for the cluster's version. Older commands only claim it. */
+    public static final int VERSIONED_RESTORE = 2;
+
     public static final int LATEST = 2;
 
     public static final VersionRange SUPPORTED = new VersionRange(OLDEST, LATEST);

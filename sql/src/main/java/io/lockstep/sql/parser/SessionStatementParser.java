@@ -72,9 +72,16 @@ final class SessionStatementParser {
     }
 
     /** Decodes the catalog that {@code lockstep restore} sends. */
-    private static Command decodeRestore(String base64) {
+    private static Command decodeRestore(String value) {
         try {
-            Catalog saved = Codec.of(Catalog.class).decode(Base64.getDecoder().decode(base64));
+            int prefixLength = value.indexOf(':') + 1;
+            Catalog saved = Codec.of(Catalog.class).decode(Base64.getDecoder().decode(value.substring(prefixLength)));
+            if (!value.substring(0, prefixLength).equals(CatalogChange.Restore.formatPrefix(saved.featureVersion()))) {
+                throw new SqlException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "this lockstep restore does not support feature version %d; use the command of the cluster's release"
+                                .formatted(saved.featureVersion()));
+            }
             return new Command.Ddl(new CatalogChange.Restore(saved), List.of(), List.of());
         } catch (IllegalArgumentException | CodecException e) {
             throw new SqlException(

@@ -83,6 +83,7 @@ public final class TextFormat {
         }
         return switch (type.kind()) {
             case TEXT, VARCHAR, NAME, JSON, JSONB -> text;
+            case BPCHAR -> type.isPadded() ? text : parse(text, type.withoutTypmod(), ZoneOffset.UTC);
             case NUMERIC -> Decimals.parse(text);
             case TIMESTAMP, TIMESTAMPTZ ->
                 text.startsWith(TIMESTAMP_END_TEXT)

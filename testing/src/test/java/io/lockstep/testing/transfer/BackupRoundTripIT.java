@@ -13,6 +13,7 @@ import io.lockstep.storage.RowCodec;
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.TestCluster;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -64,6 +65,7 @@ class BackupRoundTripIT {
                                     "E' \\t\\r\\n\"{,}'",
                                     "chr(1114111)"))
                     .put("char(3)", List.of("''", "' a'"))
+                    .put("bpchar", List.of("'a  '", "' '"))
                     .put("bytea", List.of("''", "'\\x005c0aff'"))
                     .put("boolean", List.of("true", "false"))
                     .put("uuid", List.of("repeat('f', 32)"))
@@ -150,6 +152,20 @@ class BackupRoundTripIT {
                 "CREATE TABLE items (id int PRIMARY KEY, parts text[], padded char(10000000)[])",
                 "INSERT INTO items VALUES (1, ARRAY[repeat('\\', 16000000)], NULL)",
                 "INSERT INTO items VALUES (2, NULL, '{a,b,c,d,e,f}')");
+        assertRowsAreRestored();
+    }
+
+    @Test
+    void restoresKeysThatDifferOnlyInTrailingSpaces() throws Exception {
+        source.execute("CREATE TABLE items (k int, code char(4), PRIMARY KEY (k, code))");
+        // As the casts of feature version 1 stored them.
+        try (Connection connection = source.connect(0)) {
+            CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+            ByteArrayOutputStream rows = new ByteArrayOutputStream();
+            copies.copyOut("COPY (SELECT 1, unnest(ARRAY['ab', 'ab ', 'ab  ', 'c'])) TO STDOUT (FORMAT packed)", rows);
+            copies.copyIn("COPY items FROM STDIN (FORMAT packed)", new ByteArrayInputStream(rows.toByteArray()));
+        }
+        assertThat(hashStoredRows(source)).hasSize(4);
         assertRowsAreRestored();
     }
 
