@@ -182,6 +182,11 @@ public final class PgConnection implements ConnectionHandler {
         return !isSkippingUntilSync;
     }
 
+    /** Makes the next error count as that of an earlier Execute, so that the current message is discarded too. */
+    public void attributeErrorToExecute() {
+        messageType = 'E';
+    }
+
     /** Runs {@code listener} whenever every request that has arrived is answered, which may be at once. */
     public void setIdleListener(Runnable listener) {
         idleListener = listener;

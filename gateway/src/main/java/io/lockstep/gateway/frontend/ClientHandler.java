@@ -97,9 +97,15 @@ final class ClientHandler implements FrontendHandler {
         cancelIdleTimer();
         registry.closeStatement("");
         SimpleQuery query = new SimpleQuery(session, registry, executor, timerRestart);
-        LoopFuture<Void> outcome = registry.mayHaveUnstartedPortals()
-                ? executor.startBoundPortals(null).thenCompose(_ -> query.execute(sql))
-                : query.execute(sql);
+        LoopFuture<Void> outcome = executor.flushWrites()
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        connection.attributeErrorToExecute();
+                    }
+                })
+                .thenCompose(
+                        _ -> registry.mayHaveUnstartedPortals() ? executor.startBoundPortals(null) : LoopFuture.DONE)
+                .thenCompose(_ -> query.execute(sql));
         runStep(outcome.thenCompose(_ -> finishRequest()));
     }
 

@@ -81,6 +81,24 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void queryAfterAFailedPipelinedWriteIsDiscarded() {
+        session.execute("INSERT INTO orders VALUES (1)");
+        session.sendMessages(new FrontendMessages()
+                .addParse("insert", "INSERT INTO orders VALUES (1)")
+                .addParse("delete", "DELETE FROM orders WHERE id = 1")
+                .addBind("", "insert")
+                .addExecute("", 0)
+                .addQuery("SELECT 1")
+                .addBind("", "delete")
+                .addExecute("", 0)
+                .addSync());
+        assertThat(session.awaitResult()).isEqualTo("ERROR 23505");
+        runForSeconds(1);
+
+        assertThat(session.query("SELECT id FROM orders")).isEqualTo("1");
+    }
+
+    @Test
     void statementTimeoutAppliesToEachStatement() {
         session.execute("SET statement_timeout = '1s'");
         String result = session.query("SELECT pg_sleep(0.6); SELECT pg_sleep(0.6); SELECT 1");
