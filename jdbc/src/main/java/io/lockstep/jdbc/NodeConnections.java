@@ -73,7 +73,12 @@ final class NodeConnections {
     }
 
     void setAutoCommit(boolean value) throws SQLException {
-        primary.connection.setAutoCommit(value);
+        try {
+            primary.connection.setAutoCommit(value);
+        } catch (SQLException failure) {
+            closeIfOutcomeUnknown(failure);
+            throw failure;
+        }
         isAutoCommit = value;
         // Enabling auto-commit commits the open transaction.
         primary.collectToken();
@@ -108,6 +113,13 @@ final class NodeConnections {
         } catch (SQLException failure) {
             topology.markFailed(address);
             return fallback;
+        }
+    }
+
+    /** A write whose outcome a node does not know could still commit after later ones that are routed elsewhere. */
+    void closeIfOutcomeUnknown(SQLException failure) throws SQLException {
+        if ("08007".equals(failure.getSQLState())) {
+            closeAll();
         }
     }
 

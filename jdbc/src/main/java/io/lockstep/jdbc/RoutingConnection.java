@@ -60,6 +60,9 @@ final class RoutingConnection extends AbstractInvocationHandler {
         NodeConnection primary = connections.getPrimary();
         try {
             return call.applyTo(primary.connection);
+        } catch (SQLException failure) {
+            connections.closeIfOutcomeUnknown(failure);
+            throw failure;
         } finally {
             // A pool calls isClosed from other threads.
             if (!call.getName().equals("isClosed")) {

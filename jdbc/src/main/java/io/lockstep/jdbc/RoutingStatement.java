@@ -44,7 +44,7 @@ final class RoutingStatement extends AbstractInvocationHandler {
             "clearWarnings",
             "cancel");
     private static final Pattern SINGLE_SELECT =
-            Pattern.compile("\\s*select\\b(?![^;]*setval)[^;]*;?\\s*", Pattern.CASE_INSENSITIVE);
+            Pattern.compile("\\s*+(/\\*[^*]*+\\*/\\s*+)?select\\b(?![^;]*setval)[^;]*;?\\s*", Pattern.CASE_INSENSITIVE);
     private static final int MAX_ATTEMPTS = 3;
 
     private final Connection owner;
@@ -163,7 +163,8 @@ final class RoutingStatement extends AbstractInvocationHandler {
 
     private Object executeBatch(Invocation call) throws SQLException {
         try {
-            return execute(call);
+            // Sending the token for an empty batch would start a transaction.
+            return recording.getBatchSize() == 0 && recording.isRepeatable() ? call.applyTo(base) : execute(call);
         } finally {
             recordCall(call);
             base.clearBatch();
@@ -205,6 +206,7 @@ final class RoutingStatement extends AbstractInvocationHandler {
                         : executeAndCollectToken(node, call, sql, route != null);
             } catch (SQLException failure) {
                 if (!node.connection.isClosed()) {
+                    connections.closeIfOutcomeUnknown(failure);
                     throw failure;
                 }
                 boolean mayCommit = mayHaveCommitted(node, sql, failure);

@@ -18,7 +18,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -28,6 +30,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 
 /** Less common JDBC calls keep the driver's promises: one session for all connections, atomic batches and failover. */
 class DriverSessionIT {
@@ -203,6 +207,53 @@ class DriverSessionIT {
     }
 
     @Test
+    void unknownOutcomeFromANodeClosesTheConnection() throws Exception {
+        try (TestCluster ownCluster = TestCluster.start("--shards=1");
+                Connection plain = ownCluster.connect(0)) {
+            ownCluster.execute(SCHEMA);
+            int leaderId = Integer.parseInt(queryValue(plain, "SELECT leader_node_id FROM lockstep.shards"));
+            Connection connection = connect(ownCluster, (leaderId + 1) % 3);
+            connection.setAutoCommit(false);
+            queryValue(connection, "INSERT INTO orders VALUES (1) RETURNING id");
+            List<Integer> otherNodeIds = List.of((leaderId + 2) % 3, leaderId);
+            otherNodeIds.forEach(nodeId -> ownCluster.sendSignal(nodeId, "STOP"));
+            SQLException failure = catchThrowableOfType(SQLException.class, connection::commit);
+            otherNodeIds.forEach(nodeId -> ownCluster.sendSignal(nodeId, "CONT"));
+
+            assertThat(failure.getSQLState()).isEqualTo("08007");
+            assertThat(connection.isClosed()).isTrue();
+        }
+    }
+
+    @Test
+    void commitPositionFollowsRoutedWrites() throws SQLException {
+        Set<String> positions = new HashSet<>();
+        try (Connection connection = connect(cluster)) {
+            for (int i = 0; i < 50; i++) {
+                createWriter("INSERT INTO orders VALUES (?)").insertOrder(connection, ORDER_IDS.incrementAndGet());
+                positions.add(queryValue(connection, "SHOW lockstep.commit_position"));
+            }
+        }
+
+        knownBug.expectIntermittentFailure("distinct positions");
+        assertThat(positions).as("distinct positions").hasSize(50);
+    }
+
+    @Test
+    void emptyBatchStartsNoTransaction() throws SQLException {
+        try (Connection writer = connect(cluster);
+                Connection connection = connect(cluster);
+                Statement batch = connection.createStatement()) {
+            createWriter("INSERT INTO orders VALUES (?)").insertOrder(writer, ORDER_IDS.incrementAndGet());
+            connection.setAutoCommit(false);
+
+            assertThat(batch.executeBatch()).isEmpty();
+            assertThat(connection.unwrap(BaseConnection.class).getTransactionState())
+                    .isEqualTo(TransactionState.IDLE);
+        }
+    }
+
+    @Test
     void connectionsFollowTheirUrlToAnotherCluster() throws Exception {
         try (TestCluster oldCluster = TestCluster.start();
                 TestCluster newCluster = TestCluster.start()) {
@@ -276,7 +327,11 @@ class DriverSessionIT {
     }
 
     private static Connection connect(TestCluster target) throws SQLException {
-        return DriverManager.getConnection(target.getJdbcUrl(0).replace("jdbc:postgresql:", "jdbc:lockstep:")
+        return connect(target, 0);
+    }
+
+    private static Connection connect(TestCluster target, int nodeId) throws SQLException {
+        return DriverManager.getConnection(target.getJdbcUrl(nodeId).replace("jdbc:postgresql:", "jdbc:lockstep:")
                 + "&options=-c%20lockstep.wait_timeout=2min");
     }
 }
