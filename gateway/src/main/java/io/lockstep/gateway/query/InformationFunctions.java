@@ -1,12 +1,12 @@
 package io.lockstep.gateway.query;
 
 import com.google.common.base.Splitter;
+import io.lockstep.gateway.session.CommittedCatalog;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.settings.Setting;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.User;
 import io.lockstep.sql.system.SystemCatalog;
@@ -28,12 +28,12 @@ public final class InformationFunctions {
                 hasPrivilege(session, name, arguments);
             default ->
                 SystemCatalog.hasFunction(name)
-                        ? new SystemCatalog(getCatalog(session)).callFunction(name, arguments)
+                        ? getCatalog(session).callFunction(name, arguments)
                         : WorkMeter.callOnLoop(() -> readSession(session, name, arguments));
         };
     }
 
-    private static Catalog getCatalog(Session session) {
+    private static CommittedCatalog getCatalog(Session session) {
         return WorkMeter.callOnLoop(session.schema().committedSchema()::getCatalog);
     }
 
@@ -60,13 +60,13 @@ public final class InformationFunctions {
 
     /** {@code arguments} are an optional user, an object, and a list of alternative privileges. */
     private static boolean hasPrivilege(Session session, String function, Object[] arguments) {
-        Catalog catalog = getCatalog(session);
-        User user = arguments.length == 3 ? catalog.findUser((String) arguments[0]) : null;
+        CommittedCatalog committed = getCatalog(session);
+        User user = arguments.length == 3 ? committed.catalog().findUser((String) arguments[0]) : null;
         if (arguments.length == 3 && user == null) {
             throw new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + arguments[0] + "\" does not exist");
         }
         if (function.equals("has_table_privilege") && arguments[arguments.length - 2] instanceof String relationName) {
-            var _ = new SystemCatalog(catalog).callFunction("regclassin", new Object[] {relationName});
+            var _ = committed.callFunction("regclassin", new Object[] {relationName});
         }
         return Splitter.on(',')
                 .trimResults()

@@ -1,6 +1,5 @@
 package io.lockstep.gateway.session;
 
-import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
@@ -9,9 +8,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The schema without the uncommitted changes of other transactions, as a session's system views and catalog functions show it. */
+/** Keeps the uncommitted DDL of other transactions out of a session's results and errors. */
 public final class CommittedSchema {
-    private record Projection(Catalog source, Catalog result) {}
+    private record Projection(Catalog source, CommittedCatalog result) {}
 
     private final Session session;
     private final TableLocks tableLocks;
@@ -47,36 +46,28 @@ public final class CommittedSchema {
 
     /** Returns the catalog, once no other transaction has rows that may have committed ahead of their schema changes. */
     public LoopFuture<Catalog> awaitCatalog() {
-        TableLock committing = findCommittingLock();
+        CommittedCatalog committed = getCatalog();
+        TableLock committing = committed.committingLock();
         return committing == null
-                ? LoopFuture.completedFuture(getCatalog())
+                ? LoopFuture.completedFuture(committed.catalog())
                 : tableLocks.awaitRelease(committing).thenCompose(_ -> awaitCatalog());
     }
 
-    /** Like {@link #awaitCatalog}, but makes the statement start again instead of waiting. */
-    public Catalog getCatalog() {
-        TableLock committing = findCommittingLock();
-        if (committing != null) {
-            tableLocks.checkCanWait(committing);
-            throw new SqlException(ShardResult.STALE_PLAN);
-        }
+    public CommittedCatalog getCatalog() {
         Catalog source = session.transaction().getCatalog();
         List<TableLock> locks = tableLocks.listOtherProvisionalLocks(source);
         if (locks.isEmpty()) {
-            return source;
+            return new CommittedCatalog(source, null, source);
         }
         if (cached == null || !cached.source.equals(source)) {
-            cached = new Projection(source, source.revertProvisional(locks));
+            cached = new Projection(
+                    source,
+                    CommittedCatalog.create(source, locks, session.schema().hasUnpublishedChanges()));
         }
         return cached.result;
     }
 
     void clearCache() {
         cached = null;
-    }
-
-    /** The locks of a private catalog are outdated. */
-    private @Nullable TableLock findCommittingLock() {
-        return tableLocks.findConflict(session.transaction().getPublishedCatalog(), lock -> lock.commitPoint() != null);
     }
 }

@@ -54,29 +54,21 @@ public final class TableLocks {
 
     /** Waits for the end of the transaction that holds {@code lock}. */
     public LoopFuture<Void> awaitRelease(TableLock lock) {
-        checkCanWait(lock);
+        String reason = "an open transaction on node " + lock.nodeId()
+                + " has created, altered, truncated or dropped this table or a related one";
+        if (session.transaction().isolation().getHeldSnapshot() != null) {
+            // The catalog of a held cut keeps the lock forever.
+            throw new SqlException(SqlState.SERIALIZATION_FAILURE, reason).withHint("Retry the transaction.");
+        }
         LoopFuture<Void> release = session.awaitCut(
                 _ -> findConflict(
                                 session.lane().cluster().metadata().catalog(),
                                 held -> held.ownerId().equals(lock.ownerId()))
                         == null,
-                _ -> describeLock(lock));
+                _ -> reason);
         return LockWaitReporter.reportUntil(session, new LockId.Tables(lock.ownerId()), release)
                 .thenRun(() -> session.token()
                         .addCut(session.lane().cluster().latestCut().number()));
-    }
-
-    /** Fails with 40001 if the transaction holds a cut, whose catalog keeps {@code lock} forever. */
-    void checkCanWait(TableLock lock) {
-        if (session.transaction().isolation().getHeldSnapshot() != null) {
-            throw new SqlException(SqlState.SERIALIZATION_FAILURE, describeLock(lock))
-                    .withHint("Retry the transaction.");
-        }
-    }
-
-    private static String describeLock(TableLock lock) {
-        return "an open transaction on node " + lock.nodeId()
-                + " has created, altered, truncated or dropped this table or a related one";
     }
 
     /** Returns a catalog after {@code staleVersion} in which no other transaction locks the table of {@code write}. */

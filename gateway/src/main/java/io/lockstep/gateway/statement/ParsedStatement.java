@@ -3,6 +3,7 @@ package io.lockstep.gateway.statement;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.query.SystemViews;
+import io.lockstep.gateway.session.CommittedCatalog;
 import io.lockstep.gateway.session.CommittedSchema;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
@@ -127,13 +128,13 @@ public final class ParsedStatement {
         List<TableLock> locks = session.coordinator().isFailed()
                 ? List.of()
                 : session.schema().tableLocks().listOtherProvisionalLocks(catalog);
-        BindingContext context = new BindingContext(catalog, locks, timeZone, timestamp);
+        BindingContext context = new BindingContext(catalog, locks, isPrivate, timeZone, timestamp);
         return SessionWork.compute(session, () -> tryCompile(context)).thenCompose(attempt -> switch (attempt) {
             case Conflict(TableLock lock) -> compileAfterRelease(session, lock, isPrivate);
             case Compilation(CompiledStatement statement, long sizeBytes) -> {
                 planBytes = sizeBytes;
                 boolean dependsOnSession = context.hasReadClock
-                        || (context.hasReadCatalog && !catalog.tableLocks().isEmpty());
+                        || (context.committed != null && !catalog.tableLocks().isEmpty());
                 if (isShared && !dependsOnSession && !statement.needsCompleteCatalog()) {
                     compiled = statement;
                 }
@@ -169,17 +170,21 @@ public final class ParsedStatement {
         try {
             BoundStatement bound = bind(context);
             TableLock conflict = bound.command() instanceof Command.Ddl ddl ? findDdlConflict(context, ddl) : null;
-            conflict = conflict == null ? context.findCommittingLock() : conflict;
             if (conflict != null) {
                 return new Conflict(conflict);
             }
             ZoneId timeZone = context.timeZone;
             long timestamp = context.timestamp;
             var statement = new CompiledStatement(
-                    catalog, timeZone, bound, newer -> bind(new BindingContext(newer, List.of(), timeZone, timestamp)));
+                    catalog,
+                    timeZone,
+                    bound,
+                    newer -> bind(new BindingContext(newer, List.of(), false, timeZone, timestamp)));
             return new Compilation(statement, WorkMeter.getCurrent().getAllocatedBytes());
         } catch (SqlException e) {
-            TableLock committing = context.findCommittingLock();
+            TableLock committing = context.committed != null && e.error().equals(CommittedCatalog.COMMIT_PENDING)
+                    ? context.committed.committingLock()
+                    : null;
             return new Conflict(
                     committing != null
                             ? committing
@@ -234,29 +239,25 @@ public final class ParsedStatement {
         /** The locks of other transactions, whose changes the catalog functions do not show. */
         final List<TableLock> locks;
 
+        final boolean isPrivate;
         final ZoneId timeZone;
         final long timestamp;
         boolean hasReadClock;
-        boolean hasReadCatalog;
 
-        BindingContext(Catalog catalog, List<TableLock> locks, ZoneId timeZone, long timestamp) {
+        /** Present once a catalog function has been called. */
+        @Nullable
+        CommittedCatalog committed;
+
+        BindingContext(Catalog catalog, List<TableLock> locks, boolean isPrivate, ZoneId timeZone, long timestamp) {
             this.catalog = catalog;
             this.locks = locks;
+            this.isPrivate = isPrivate;
             this.timeZone = timeZone;
             this.timestamp = timestamp;
         }
 
         BindingContext withCatalog(Catalog other) {
-            return new BindingContext(other, locks, timeZone, timestamp);
-        }
-
-        /** Returns a lock whose changes a catalog function has hidden, although they may have committed. */
-        @Nullable
-        TableLock findCommittingLock() {
-            return locks.stream()
-                    .filter(lock -> hasReadCatalog && lock.commitPoint() != null)
-                    .findFirst()
-                    .orElse(null);
+            return new BindingContext(other, locks, isPrivate, timeZone, timestamp);
         }
 
         @Override
@@ -275,8 +276,10 @@ public final class ParsedStatement {
             if (!SystemCatalog.hasFunction(name)) {
                 return EvaluationContext.super.callSessionFunction(name, arguments);
             }
-            hasReadCatalog = true;
-            return new SystemCatalog(catalog.revertProvisional(locks)).callFunction(name, arguments);
+            if (committed == null) {
+                committed = CommittedCatalog.create(catalog, locks, isPrivate);
+            }
+            return committed.callFunction(name, arguments);
         }
     }
 }

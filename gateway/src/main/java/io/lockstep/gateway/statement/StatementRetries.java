@@ -1,6 +1,7 @@
 package io.lockstep.gateway.statement;
 
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.session.CommittedCatalog;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;
@@ -26,6 +27,10 @@ final class StatementRetries {
             return session.awaitCut(
                     _ -> session.lane().cluster().metadata().catalog().version() > catalogVersion,
                     _ -> Futures.toSqlError(failure).message());
+        }
+        if (!hasHadEffect && Futures.isError(failure, CommittedCatalog.COMMIT_PENDING)) {
+            portal.close();
+            return session.schema().committedSchema().awaitCatalog();
         }
         boolean isStale = Futures.isError(failure, ShardResult.STALE_PLAN);
         if (hasHadEffect || !(isStale || canRetryAtNewerCut(statement, failure))) {

@@ -79,18 +79,26 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
                 "BEGIN",
                 "CREATE TABLE drafts (id int PRIMARY KEY)",
                 "UPDATE migrations SET version = 'new' WHERE k = 1");
-        delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(50));
-        owner.sendQuery("COMMIT");
         ScriptedSession third = openSession(1);
-        while (other.execute("SELECT version FROM migrations WHERE k = 1").equals("old")) {
-            assertThat(owner.hasResponse()).isFalse();
-        }
-        assertThat(owner.hasResponse()).isFalse();
+        commitUntilRowsAreVisible();
         third.sendQuery("SELECT to_regclass('drafts') IS NOT NULL");
 
         assertThat(other.query("SELECT count(*) FROM pg_class WHERE relname = 'drafts'"))
                 .isEqualTo("1");
         assertThat(third.awaitResult()).isEqualTo("t");
+    }
+
+    @Test
+    void unrelatedSequenceDoesNotWaitForAnUnresolvedCommit() {
+        ScriptedSession third = openSession(1);
+        other.execute("CREATE SEQUENCE ids");
+        owner.execute("BEGIN", "TRUNCATE prices", REFILL);
+        commitUntilRowsAreVisible();
+        simulation.node(GATEWAY_ID).kill();
+        third.execute("BEGIN", "CREATE SEQUENCE own_ids");
+
+        assertThat(other.query("SELECT nextval('ids'), nextval('i' || 'ds')")).isEqualTo("1,2");
+        assertThat(third.query("SELECT nextval('own_' || 'ids')")).isEqualTo("1");
     }
 
     @Test
@@ -212,6 +220,17 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
         String result = other.awaitResult();
 
         assertThat(result).isIn("", "ERROR 40001", "ERROR 55P03");
+    }
+
+    /** Runs until the owner's COMMIT has changed the version in {@code migrations}, but has not returned. */
+    private void commitUntilRowsAreVisible() {
+        delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(50));
+        owner.sendQuery("COMMIT");
+        String version;
+        do {
+            version = other.execute("SELECT version FROM migrations WHERE k = 1");
+            assertThat(owner.hasResponse()).isFalse();
+        } while (version.equals("old"));
     }
 
     /**

@@ -1,0 +1,58 @@
+package io.lockstep.gateway.session;
+
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.TableLock;
+import io.lockstep.sql.system.SystemCatalog;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A catalog without the provisional changes of other transactions, as system views and catalog functions show it.
+ *
+ * @param committingLock the lock of a transaction whose rows may already be visible, although {@code catalog} omits its changes
+ * @param nextCatalog {@code catalog} with the changes of such transactions
+ */
+public record CommittedCatalog(Catalog catalog, @Nullable TableLock committingLock, Catalog nextCatalog) {
+    /** The statement can start again once {@link #committingLock} is released. */
+    public static final SqlError COMMIT_PENDING =
+            new SqlError(SqlState.SERIALIZATION_FAILURE, "another transaction is committing a change of this relation");
+
+    /** Omits the changes of {@code locks}. Those of a private catalog are outdated, so nothing waits for them. */
+    public static CommittedCatalog create(Catalog source, List<TableLock> locks, boolean isPrivate) {
+        Catalog committed = source.revertProvisional(locks);
+        TableLock committing = locks.stream()
+                .filter(lock -> !isPrivate && lock.commitPoint() != null)
+                .findFirst()
+                .orElse(null);
+        return new CommittedCatalog(
+                committed,
+                committing,
+                committing == null
+                        ? committed
+                        : source.revertProvisional(locks.stream()
+                                .filter(lock -> lock.commitPoint() == null)
+                                .toList()));
+    }
+
+    /** Calls a function of {@link SystemCatalog}. Fails with {@link #COMMIT_PENDING} if a running commit decides its result. */
+    public @Nullable Object callFunction(String name, Object[] arguments) {
+        if (committingLock != null
+                && !Objects.equals(findResult(catalog, name, arguments), findResult(nextCatalog, name, arguments))) {
+            throw new SqlException(COMMIT_PENDING);
+        }
+        return new SystemCatalog(catalog).callFunction(name, arguments);
+    }
+
+    /** Returns the value of a function, or its error. */
+    private static @Nullable Object findResult(Catalog catalog, String name, Object[] arguments) {
+        try {
+            return new SystemCatalog(catalog).callFunction(name, arguments);
+        } catch (SqlException e) {
+            return e.error();
+        }
+    }
+}
