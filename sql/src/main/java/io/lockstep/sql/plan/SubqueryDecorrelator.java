@@ -58,8 +58,8 @@ final class SubqueryDecorrelator {
 
     /** Moves the equalities with {@code arguments} to the join keys, and returns the rows of the rest of the subquery. */
     private Plan extractCorrelation(Plan subquery, List<Expression> arguments) {
-        if (subquery instanceof Plan.Project project) {
-            return extractCorrelation(project.input(), arguments);
+        if (subquery instanceof Plan.Project || subquery instanceof Plan.Materialize) {
+            return extractCorrelation(Plans.getInputs(subquery).getFirst(), arguments);
         }
         if (!(subquery instanceof Plan.Filter filter)) {
             return subquery;
