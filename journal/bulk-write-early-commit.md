@@ -16,6 +16,8 @@ its last value continues.
 
 ## What remains
 
+`ROLLBACK` still does not undo the batches, as the manual says: a bulk write may have more values than a transaction can lock.
+
 A value's rows can still be divided if they are scattered over a larger input, or exceed 4 MiB. Two designs were considered, and not built:
 
 - Sorting the whole input on disk. A `COPY` would commit nothing until its end, and need its full size on the session's node.

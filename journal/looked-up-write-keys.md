@@ -15,6 +15,11 @@ otherwise locks them and starts over. If the reads have side effects, such as `n
 first attempt. Always running that query was rejected: it reads a large source twice, and would lock a few large values for the whole
 of a bulk copy.
 
+An `UPDATE` or `DELETE` with a join searches too if its table has several rows per value. It names each row by its primary key, so it
+skipped one whose key changed during the lock wait.
+
+A value that a volatile function decides is still read before its lock: drawing again until the values repeat would bias `random()`.
+
 Failing after too many attempts was rejected too. A `LIMIT` without `ORDER BY` can choose other rows each time, since a scan returns a
 transaction's own rows last. So the eighth attempt writes what it finds, as `READ COMMITTED` does in PostgreSQL, under the
 [recheck](correlated-subquery-recheck.md) of each row.
@@ -25,5 +30,6 @@ Such a statement reads twice, and locks its source tables under its values. A re
 
 ## Test
 
-The three `...ReadsUnderTheLock...` tests and `writeFollowsAValueThatChangesDuringItsLockWait` in
+The `...ReadsUnderTheLock...` tests, of which the volatile one is expected to fail,
+`updateFindsARowWhosePrimaryKeyChangesDuringItsLockWait` and `writeFollowsAValueThatChangesDuringItsLockWait` in
 `WriteLocksSimulationTest`.

@@ -112,8 +112,10 @@ public final class Transaction implements TransactionContext {
     public void createSavepoint(String name, Runnable closeLaterPortals) {
         SessionParameters.State parameters = session.parameters().state();
         Runnable restoreSchema = session.schema().createSavepoint();
+        Runnable restoreModes = isolation.createSavepoint();
         session.coordinator().createSavepoint(name, () -> {
             restoreSchema.run();
+            restoreModes.run();
             session.parameters().update(parameters);
             closeLaterPortals.run();
         });

@@ -101,6 +101,19 @@ public final class TransactionIsolation {
         isReadOnly = modes.isReadOnly() == null ? isReadOnly() : modes.isReadOnly();
     }
 
+    /** Returns an action that restores the current modes. */
+    Runnable createSavepoint() {
+        Isolation savedLevel = level;
+        Boolean wasReadOnly = isReadOnly;
+        return () -> {
+            level = savedLevel;
+            isReadOnly = wasReadOnly;
+            if (!holdsOneCut()) {
+                releaseCut();
+            }
+        };
+    }
+
     /** Records the start of a write statement, whose own reads come before its lock. */
     public void recordWrite() {
         hasWrite = true;

@@ -157,8 +157,10 @@ final class ModificationBinder {
                 plan,
                 input instanceof Plan.TableScan ? matches : Plans.keepFirstRows(matches, table.primaryKey(), List.of()),
                 hoister);
-        // Otherwise the shard repeats all that the source has read, which is not worth a search for the values.
-        return recheck.hasGuardedColumns() || LockKeyPlanner.countTableScans(LockKeyPlanner.combineReads(write)) > 1
+        // Otherwise a value has only one row, on which the shard repeats all that the source has read.
+        return recheck.hasGuardedColumns()
+                        || table.primaryKey().size() > 1
+                        || LockKeyPlanner.countTableScans(LockKeyPlanner.combineReads(write)) > 1
                 ? addLockKeys(
                         write, filter, matches, Plans.getColumnReferences(input).get(table.getShardKeyColumn()))
                 : write.withLockKeys(LockKeyPlanner.planNamedKeys(filter));

@@ -140,6 +140,19 @@ class IsolationSimulationTest {
     }
 
     @Test
+    void rollbackToSavepointRestoresTheTransactionModes() {
+        SqlClient client = new SqlClient(cluster, 0);
+        cluster.executeAndWait(client, TIMEOUT, "BEGIN", "SAVEPOINT s", "SET TRANSACTION READ ONLY", SELECT_TOTALS);
+        cluster.executeSql(0, "UPDATE items SET total = 7 WHERE k = 1");
+
+        SqlClient.Response response = cluster.executeAndWait(
+                client, TIMEOUT, "ROLLBACK TO s", "SELECT sum(total) FROM items", RENEW, "COMMIT");
+
+        assertThat(response.message()).isNull();
+        assertThat(response.results()).contains(List.of("7"));
+    }
+
+    @Test
     void skippedCommitKeepsTheSavepoints() {
         SqlClient client = new SqlClient(cluster, 0);
         cluster.executeAndWait(client, TIMEOUT, "BEGIN", "UPDATE items SET total = 7 WHERE k = 1", "SAVEPOINT attempt");

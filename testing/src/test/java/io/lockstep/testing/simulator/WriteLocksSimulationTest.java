@@ -172,6 +172,30 @@ class WriteLocksSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void writeWithAVolatileConditionReadsUnderTheLockOfAValueThatItLooksUp() {
+        other.execute("BEGIN", "INSERT INTO orders VALUES (7, 2)");
+        writer.sendQuery("UPDATE orders SET total = " + LAST_ID
+                + " WHERE i = 1 AND k IN (SELECT id FROM customers WHERE random() < 2) RETURNING total");
+        runForSeconds(1);
+        other.execute("COMMIT");
+        String total = writer.awaitResult();
+
+        knownBug.expectFailure("but was: \"1\"");
+        assertThat(total).isEqualTo("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"FROM customers WHERE id = k", "FROM (VALUES (7), (8)) v (id) WHERE id = k"})
+    void updateFindsARowWhosePrimaryKeyChangesDuringItsLockWait(String join) {
+        other.execute("BEGIN", "UPDATE orders SET i = 2 WHERE k = 7");
+        writer.sendQuery("UPDATE orders SET total = id " + join + " RETURNING i");
+        runForSeconds(1);
+        other.execute("COMMIT");
+
+        assertThat(writer.awaitResult()).isEqualTo("2");
+    }
+
+    @Test
     void writeFollowsAValueThatChangesDuringItsLockWait() {
         other.execute(PER_KEY, "BEGIN", "UPDATE orders SET total = 1 WHERE k = 7");
         writer.sendQuery("INSERT INTO orders SELECT k, i + 1 FROM orders WHERE total = 0 RETURNING k");
