@@ -6,6 +6,8 @@
 rows. With a disk from a one-node cluster it served 34, or a controller replica crashed. The second suspicion, outdated seeds, showed
 when three drained seeds were emptied and started together: they never found their cluster, and began to create another.
 
+Two runs on real processes, one for each kind of disk, lost nothing before the fix either.
+
 **Cause.** The restart rule asks the members in the log, and this log named nobody else, so the replica elected itself. Empty seeds
 likewise asked only each other.
 

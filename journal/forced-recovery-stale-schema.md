@@ -9,7 +9,7 @@ whose check was under way stayed, unchecked; that was a suspicion, and the simul
 **Cause.** Only the controller stored the catalog and the counters. `HistoryRestart` also dropped its `TentativeChange` records.
 
 **Fix.** Every shard node stores the catalog (`SchemaRecorder`), and the response to DDL waits for that. The recovery takes the newest one.
-The rows may also be older than the catalog, so a node keeps a table's earlier definition while a transaction pins the table or the node
+The rows may also be older than the catalog, so a node keeps a table's earlier definition while a transaction locks the table or the node
 has not caught up. `CatalogRecovery` removes the constraints that are newer than that definition on the node with a shard's best log.
 The controller sends a counter to the shard nodes whenever it has used a quarter of what a recovery would skip.
 
