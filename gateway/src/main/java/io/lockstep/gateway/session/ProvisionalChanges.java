@@ -35,6 +35,12 @@ public final class ProvisionalChanges {
     private boolean hasDependentWrites;
     /** Whether a new constraint may hold only with the transaction's uncommitted rows. */
     private boolean usesOwnWrites;
+    /** Whether the transaction has, since its first change, written a table whose rows a rollback keeps. */
+    private boolean hasLastingWrites;
+    /** Whether one of those writes may have removed data. */
+    private boolean hasLastingRemovals;
+    /** Whether it has written a new or changed table, where a rollback may discard the data. */
+    private boolean hasWritesToChangedTables;
 
     ProvisionalChanges(Session session, TableLocks tableLocks) {
         this.session = session;
@@ -86,11 +92,17 @@ public final class ProvisionalChanges {
     public void recordWrite(Catalog catalog, WritePlan write) {
         TableLock held = findLock(catalog);
         Table table = catalog.findTable(write.tableId());
-        if (held == null || table == null || hasDependentWrites) {
+        if (held == null || table == null) {
             return;
         }
         UndoRecord undo = requireNonNull(held.undo());
-        hasDependentWrites = undo.restoresConstraints(table);
+        hasWritesToChangedTables |= undo.changedIds().contains(table.id());
+        if (!undo.discardsRows(table)) {
+            hasLastingWrites = true;
+            hasLastingRemovals |=
+                    write instanceof WritePlan.Delete || !listAssignments(write).isEmpty();
+        }
+        hasDependentWrites |= undo.restoresConstraints(table);
         if (!hasDependentWrites && removesKeys(table, write)) {
             Set<Integer> parentIds = undo.listRestoredParentIds(catalog);
             hasDependentWrites = ShardPlan.listRelatedTables(catalog, table.id()).stream()
@@ -101,6 +113,15 @@ public final class ProvisionalChanges {
     /** Returns whether the transaction's rows must not commit unless the changes do. */
     boolean hasDependentWrites() {
         return hasDependentWrites;
+    }
+
+    boolean hasLastingWrites() {
+        return hasLastingWrites;
+    }
+
+    /** Returns whether a rollback could discard the only copy of data that the transaction's writes have moved. */
+    boolean mayHaveMovedData() {
+        return hasLastingRemovals && hasWritesToChangedTables;
     }
 
     void recordUseOfOwnWrites() {
@@ -157,15 +178,18 @@ public final class ProvisionalChanges {
     }
 
     private static boolean removesKeys(Table table, WritePlan write) {
-        List<WritePlan.Assignment> assignments = switch (write) {
+        return write instanceof WritePlan.Delete
+                || listAssignments(write).stream()
+                        .anyMatch(assignment -> table.primaryKey().contains(assignment.column()));
+    }
+
+    private static List<WritePlan.Assignment> listAssignments(WritePlan write) {
+        return switch (write) {
             case WritePlan.Update update -> update.assignments();
             case WritePlan.Insert insert
             when insert.onConflict() != null -> insert.onConflict().assignments();
             default -> List.of();
         };
-        return write instanceof WritePlan.Delete
-                || assignments.stream()
-                        .anyMatch(assignment -> table.primaryKey().contains(assignment.column()));
     }
 
     private @Nullable TableLock findLock(Catalog catalog) {
@@ -178,5 +202,8 @@ public final class ProvisionalChanges {
         isInDoubt = false;
         hasDependentWrites = false;
         usesOwnWrites = false;
+        hasLastingWrites = false;
+        hasLastingRemovals = false;
+        hasWritesToChangedTables = false;
     }
 }

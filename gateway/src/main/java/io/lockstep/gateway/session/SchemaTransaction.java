@@ -11,6 +11,7 @@ import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.CatalogUndo;
 import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Privilege;
@@ -29,6 +30,9 @@ public final class SchemaTransaction implements SchemaParticipant {
     private @Nullable SchemaChanges changes;
     private ChangePreconditions commitPreconditions = ChangePreconditions.NONE;
     private boolean commitsBeforeRows;
+
+    /** Whether the provisional changes began with one that discards no data. */
+    private boolean startsWithoutDiscarding;
 
     SchemaTransaction(Session session) {
         this.session = session;
@@ -90,6 +94,14 @@ public final class SchemaTransaction implements SchemaParticipant {
             return LoopFuture.DONE;
         }
         boolean isFirst = !provisionalChanges.isActive();
+        if (!coordinator.isInBlock() && !discardsData()) {
+            boolean discards = CatalogUndo.discardsData(catalog, catalog.apply(change));
+            if (!isFirst && discards && coordinator.commitsInParts()) {
+                // Otherwise, the later parts could not commit the earlier DDL without this one.
+                return coordinator.commitSchemaEarly().thenCompose(_ -> applyChange(catalog, change, validations));
+            }
+            startsWithoutDiscarding = !isFirst || !discards;
+        }
         boolean isWholeTransaction = !isActive()
                 && !coordinator.rows().isActive()
                 && !session.transaction().mayContinue();
@@ -126,8 +138,15 @@ public final class SchemaTransaction implements SchemaParticipant {
     }
 
     @Override
-    public boolean hasDependentWrites() {
-        return provisionalChanges.hasDependentWrites();
+    public boolean mustCommitWithRows() {
+        if (provisionalChanges.hasDependentWrites()) {
+            return true;
+        }
+        if (session.coordinator().isInBlock() || !provisionalChanges.hasLastingWrites()) {
+            return false;
+        }
+        // From a DROP or TRUNCATE on, an error must restore the old rows.
+        return !discardsData() || (startsWithoutDiscarding && provisionalChanges.mayHaveMovedData());
     }
 
     @Override
@@ -162,7 +181,7 @@ public final class SchemaTransaction implements SchemaParticipant {
             // committed.
             commitsBeforeRows = rows.hasWrites()
                     && !canCommitInShard()
-                    && (precedesRows || hasDependentWrites() || !provisionalChanges.dependsOnRows());
+                    && (precedesRows || provisionalChanges.hasDependentWrites() || !provisionalChanges.dependsOnRows());
             return commitsBeforeRows ? pinUsedTables() : LoopFuture.DONE;
         });
     }

@@ -197,7 +197,9 @@ public final class StatementExecutor {
     private @Nullable LoopFuture<Void> commitEarlierPartOfScript(CompiledStatement statement) {
         TransactionCoordinator coordinator = session.coordinator();
         Command command = statement.command();
-        if (command instanceof Command.Subscribe || command instanceof Command.AlterSystem) {
+        if (command instanceof Command.Subscribe
+                || command instanceof Command.AlterSystem
+                || (command instanceof SessionCommand.Begin && !session.schema().discardsData())) {
             return flushWrites().thenCompose(_ -> coordinator.commitSchemaEarly());
         }
         // Views and the foreign keys of other shard key values see only committed rows.

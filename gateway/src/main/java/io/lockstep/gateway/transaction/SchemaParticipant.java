@@ -23,8 +23,8 @@ public interface SchemaParticipant extends Participant {
     /** Lets other sessions use the changes, after they and the rows have committed. Never fails. */
     LoopFuture<Void> finishCommit();
 
-    /** Returns whether the transaction's rows must not commit while the schema changes can still be aborted. */
-    boolean hasDependentWrites();
+    /** Returns whether the transaction's rows must not commit early while the schema changes can still be aborted. */
+    boolean mustCommitWithRows();
 
     /** Returns whether an abort would restore dropped or truncated rows or columns. */
     boolean discardsData();

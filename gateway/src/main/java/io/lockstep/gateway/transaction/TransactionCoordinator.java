@@ -120,7 +120,7 @@ public final class TransactionCoordinator {
      */
     public LoopFuture<Void> commitWritesEarly() {
         return detachedRows == null
-                ? commitEarly(schema.hasDependentWrites())
+                ? commitEarly(schema.mustCommitWithRows())
                 : rows.flush().thenCompose(_ -> commitWritesEarly());
     }
 
@@ -143,9 +143,14 @@ public final class TransactionCoordinator {
     public void recordSchemaStatement() {
         if (!isInBlock() && rows.isActive()) {
             hasRowsBeforeDdl = true;
-            areRowsBeforeDdlDependent = schema.hasDependentWrites();
+            areRowsBeforeDdlDependent = schema.mustCommitWithRows();
             rows.allowDetaching();
         }
+    }
+
+    /** Returns whether the transaction has committed rows early, or may do so under {@code per_key}. */
+    public boolean commitsInParts() {
+        return hasCommittedRows || context.isPerKey();
     }
 
     /** Returns whether the transaction has uncommitted writes from an earlier part of its script. */
@@ -167,7 +172,7 @@ public final class TransactionCoordinator {
      * DDL committed, or they belong to an earlier part of a script.
      */
     public LoopFuture<Void> prepareBulkWrite() {
-        if (schema.hasDependentWrites() || rows.isDetachable()) {
+        if (schema.mustCommitWithRows() || rows.isDetachable()) {
             return commitWritesEarly();
         }
         savepoints.clear();
@@ -261,7 +266,7 @@ public final class TransactionCoordinator {
         });
     }
 
-    /** {@code isDependent} means that the writes would be invalid after a rollback of the schema changes. */
+    /** {@code isDependent} means that the writes must not outlast a rollback of the schema changes. */
     private LoopFuture<Void> commitEarly(boolean isDependent) {
         if (isDependent) {
             if (isInBlock() || schema.discardsData()) {

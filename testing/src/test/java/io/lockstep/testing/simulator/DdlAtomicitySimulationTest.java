@@ -183,15 +183,8 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
     void refilledTableIsNeverSeenEmpty() {
         other.execute("SET lockstep.wait_timeout = '1ms'");
         owner.execute("BEGIN", "TRUNCATE prices", DELETE_PARENT, REFILL);
-        delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(50));
-        owner.sendQuery("COMMIT");
-        Set<String> counts = new TreeSet<>();
-        while (!owner.hasResponse()) {
-            counts.add(other.query("SELECT count(*) FROM prices WHERE k = 1"));
-        }
-        assertThat(owner.awaitResult()).isEmpty();
 
-        assertThat(counts).isNotEmpty().isSubsetOf("1", "ERROR 55P03");
+        assertThat(countPricesDuringCommit()).isNotEmpty().isSubsetOf("1", "ERROR 55P03");
     }
 
     @Test
@@ -211,6 +204,38 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void refillOfSeveralShardKeyValuesIsNeverSeenEmpty() {
+        other.execute("SET lockstep.wait_timeout = '1ms'");
+        owner.execute(
+                "SET lockstep.atomicity = 'per_key'",
+                "BEGIN",
+                "TRUNCATE prices",
+                DELETE_PARENT,
+                REFILL,
+                "INSERT INTO shops VALUES (2, 1)");
+
+        assertThat(countPricesDuringCommit()).isNotEmpty().isSubsetOf("1", "ERROR 55P03");
+    }
+
+    @Test
+    void commitWaitsForARollbackThatWouldFailItsRows() {
+        other.execute("BEGIN", "ALTER TABLE migrations ADD CHECK (k > 0)", "TABLE migrations");
+        owner.execute(
+                "SET lockstep.atomicity = 'per_key'",
+                "BEGIN",
+                "CREATE TABLE drafts (id int PRIMARY KEY)",
+                "INSERT INTO migrations VALUES (2, 'new'), (3, 'new')");
+        owner.sendQuery("COMMIT");
+        runForSeconds(1);
+        assertThat(owner.hasResponse()).isFalse();
+        other.execute("ROLLBACK");
+
+        assertThat(owner.awaitResult()).isEqualTo("ERROR 40001");
+        assertThat(other.query("TABLE drafts")).isEqualTo("ERROR 42P01");
+        assertThat(other.query("SELECT count(*) FROM migrations")).isEqualTo("1");
+    }
+
+    @Test
     void newForeignKeyWaitsForTheRefillOfItsParent() {
         other.execute("CREATE TABLE steps (id int PRIMARY KEY, k int)", "INSERT INTO steps VALUES (5, 1)");
         owner.execute("BEGIN", "TRUNCATE migrations", "INSERT INTO migrations VALUES (1, 'new')");
@@ -220,6 +245,17 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
         String result = other.awaitResult();
 
         assertThat(result).isIn("", "ERROR 40001", "ERROR 55P03");
+    }
+
+    private Set<String> countPricesDuringCommit() {
+        delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(50));
+        owner.sendQuery("COMMIT");
+        Set<String> counts = new TreeSet<>();
+        while (!owner.hasResponse()) {
+            counts.add(other.query("SELECT count(*) FROM prices WHERE k = 1"));
+        }
+        assertThat(owner.awaitResult()).isEmpty();
+        return counts;
     }
 
     /** Runs until the owner's COMMIT has changed the version in {@code migrations}, but has not returned. */

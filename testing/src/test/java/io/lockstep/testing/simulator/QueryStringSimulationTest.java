@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several statements in one simple query. */
@@ -62,6 +63,39 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
         assertThat(session.query(script + "SELECT n / 0 FROM totals")).isEqualTo("ERROR 22012");
         assertThat(session.query("TABLE customers")).isEqualTo("ERROR 42P01");
         assertThat(session.query(script + "TABLE totals")).isEqualTo("1,1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            single_key | CREATE SEQUENCE ids; INSERT INTO orders VALUES (2)
+            single_key | BEGIN; INSERT INTO orders VALUES (2)
+            single_key | TRUNCATE drafts; INSERT INTO orders VALUES (2)
+            per_key    | TRUNCATE drafts; INSERT INTO orders VALUES (2)
+            per_key    | INSERT INTO drafts SELECT generate_series FROM generate_series(1, 300)
+            """)
+    void failedScriptKeepsOneCopyOfTheRowsThatItMoved(String atomicity, String nextPart) {
+        session.execute(
+                "CREATE TABLE drafts (id int PRIMARY KEY)",
+                "INSERT INTO orders VALUES (1)",
+                "SET lockstep.atomicity = '" + atomicity + "'");
+
+        assertThat(session.query("""
+                CREATE TABLE archive (id int PRIMARY KEY); INSERT INTO archive SELECT id FROM orders WHERE id = 1;
+                DELETE FROM orders WHERE id = 1;""" + nextPart + "; SELECT 1/0")).isIn("ERROR 22012", "ERROR 25001");
+        session.execute("ROLLBACK");
+
+        assertThat(List.of(session.query("SELECT id FROM orders WHERE id = 1"), session.query("TABLE archive")))
+                .containsOnlyOnce("1");
+    }
+
+    @Test
+    void ddlBeforeABlockDoesNotRestrictIt() {
+        session.execute(
+                "CREATE SEQUENCE ids; BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO orders VALUES (0); COMMIT",
+                "SET lockstep.atomicity = 'per_key'",
+                "ALTER TABLE orders ALTER id TYPE bigint; BEGIN; INSERT INTO orders SELECT g FROM generate_series(1, 5000) g; COMMIT");
+
+        assertThat(session.query("SELECT count(*) FROM orders")).isEqualTo("5001");
     }
 
     @Test
