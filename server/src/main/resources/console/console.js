@@ -2,15 +2,17 @@
  * @typedef {{node_id: number, state: string, hosted_roles: string, zone: string, sql_address: string}} ClusterNode
  * @typedef {{shard_id: number, leader_node_id: number | null, commit_index: number}} Shard
  * @typedef {{view_name: string, shard_id: number, cut: number, applied_index: number, lag_ms: number, replica_count: number}} Position
- * @typedef {{view_name: string, state: string, rows_done: number, rows_total: number}} Build
+ * @typedef {{view_name: string, state: string, rows_done: number, rows_total: number, failure: string | null, read_error: string | null}} Build
  * @typedef {{view_name: string, row_count: number, mismatch_count: number, finished_at: number}} Audit
  * @typedef {{nodes?: ClusterNode[], shards?: Shard[], positions?: Position[], builds?: Build[], audits?: Audit[],
  *   error?: string, read_count: number, write_count: number, read_p99_ms: number, write_p99_ms: number}} Status
- * @typedef {{name: string, positions: Position[], audit?: Audit, build?: Build}} View
+ * @typedef {{name: string, positions: Position[], audit?: Audit, build?: Build, readError?: string | null, failure?: string | null}} View
  * @typedef {"good" | "warning" | "bad"} Severity
  */
 
 const POLL_INTERVAL_MS = 2000;
+const MAX_RESPONSE_DELAY_MS = 5000;
+const REQUEST_TIMEOUT_MS = 60_000;
 const MAX_SAMPLE_COUNT = 300;
 const MAX_HEALTHY_LAG_MS = 1000;
 const SERIES_COLORS = ["#0072b2", "#d55e00", "#009e73"];
@@ -51,6 +53,8 @@ function listViews({ builds = [], positions = [], audits = [] }) {
     positions: positions.filter((position) => position.view_name === name),
     audit: audits.find((audit) => audit.view_name === name),
     build: builds.find((build) => build.view_name === name && build.state === "building"),
+    readError: builds.find((build) => build.view_name === name && build.read_error)?.read_error,
+    failure: builds.find((build) => build.view_name === name && build.failure)?.failure,
   }));
 }
 
@@ -62,12 +66,17 @@ function createHealthLabel({ error, shards = [], nodes = [] }, views) {
   const problems = [
     ["bad", "The status is incomplete", error ? [error] : []],
     ["bad", "The last audit found differences", findViews((view) => view.audit?.mismatch_count)],
-    ["bad", "Views without a live replica", findViews((view) => view.positions.length === 0 && !view.build)],
+    [
+      "bad",
+      "Views whose reads fail",
+      views.filter((view) => view.readError).map((view) => `${view.name} (${view.readError})`),
+    ],
     [
       "bad",
       "Shards without a leader",
       shards.filter((shard) => shard.leader_node_id === null).map((shard) => shard.shard_id),
     ],
+    ["warning", "Views with a failed replica", findViews((view) => view.failure)],
     ["warning", "Views that lag", findViews((view) => view.positions[0]?.lag_ms > MAX_HEALTHY_LAG_MS)],
     [
       "warning",
@@ -174,19 +183,30 @@ function renderHistory({ shards = [], read_count, write_count, read_p99_ms, writ
   );
 }
 
+/** Also hides the last status, which may no longer be true. @param {string} message */
+function showFailure(message) {
+  getElement("dashboard").hidden = true;
+  getElement("health").replaceChildren(createLabel("bad", message));
+}
+
 /** @param {string} authorization */
 async function pollStatus(authorization) {
+  const delayTimer = setTimeout(showFailure, MAX_RESPONSE_DELAY_MS, "This node does not answer");
   try {
-    const response = await fetch("api/status", { headers: { authorization } });
+    const response = await fetch("api/status", {
+      headers: { authorization },
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    });
     getElement("login").hidden = response.status !== 401;
-    getElement("dashboard").hidden = !response.ok;
     if (!response.ok) throw new Error(await response.text());
     const status = await response.json();
+    getElement("dashboard").hidden = false;
     renderStatus(status);
     renderHistory(status);
   } catch (error) {
-    getElement("health").replaceChildren(createLabel("bad", /** @type {Error} */ (error).message));
+    showFailure(/** @type {Error} */ (error).message);
   }
+  clearTimeout(delayTimer);
   if (getElement("login").hidden) setTimeout(pollStatus, POLL_INTERVAL_MS, authorization);
 }
 

@@ -33,7 +33,7 @@ final class AuditFindings {
         return detail + (omittedLineCount == 0 ? "" : "\nand " + omittedLineCount + " more");
     }
 
-    AuditRecord toRecord(String relationName, long cut, long finishedAtMicros) {
-        return new AuditRecord(relationName, cut, rowCount, mismatchCount, finishedAtMicros, getDetail());
+    AuditRecord toRecord(int relationId, String relationName, long cut, long finishedAtMicros) {
+        return new AuditRecord(relationName, cut, rowCount, mismatchCount, finishedAtMicros, getDetail(), relationId);
     }
 }

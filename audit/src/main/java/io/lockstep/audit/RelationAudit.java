@@ -186,8 +186,8 @@ final class RelationAudit {
         }
         stop();
         countOutcome(findings.getMismatchCount() == 0 ? "equal" : "different");
-        AuditRecord audit =
-                findings.toRecord(relationName, cut.number(), context.loop().wallClockMicros());
+        AuditRecord audit = findings.toRecord(
+                relationId, relationName, cut.number(), context.loop().wallClockMicros());
         context.controller().recordAudit(audit).addCallback((_, failure) -> {
             if (failure != null) {
                 LOG.warn("Could not record the audit of {}: {}", relationName, failure.getMessage());

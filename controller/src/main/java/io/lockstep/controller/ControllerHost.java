@@ -87,7 +87,8 @@ public final class ControllerHost {
 
             followPlacement();
             clusterView().addMetadataListener(rpc.endpoint().loop(), this::followPlacement);
-            ClusterMetrics.register(runtime.metrics(), clusterView());
+            ClusterMetrics.register(
+                    runtime.metrics(), clusterView(), rpc.endpoint().loop());
 
             statusReporter()
                     .addCaughtUpCondition(new UpgradeReadiness(rpc.endpoint().loop(), clusterView())::isReady);

@@ -352,7 +352,8 @@ final class ControllerCluster {
                                 0,
                                 0,
                                 failure,
-                                role == Role.VIEW ? advanceReadCost(nodeId, dataflow, partition) : 0));
+                                role == Role.VIEW ? advanceReadCost(nodeId, dataflow, partition) : 0,
+                                /* hasRowErrors= */ false));
                     }
                 }
             }

@@ -6,6 +6,7 @@ import io.lockstep.gateway.lane.CutWaiters;
 import io.lockstep.gateway.lane.GatewayMemory;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.lane.Lane;
+import io.lockstep.gateway.lane.LeaseWaiters;
 import io.lockstep.gateway.lane.NodeResources;
 import io.lockstep.gateway.lane.SequenceCache;
 import io.lockstep.gateway.lane.TokenReporter;
@@ -139,6 +140,7 @@ public final class Gateway {
                 views,
                 new AuditClient(runtime, lane, cluster),
                 new CutWaiters(cluster, loop),
+                new LeaseWaiters(runtime.nodeId(), cluster, loop),
                 new TurnQueue(loop),
                 new TokenReporter(),
                 new WritePacer(WritePacer.Kind.TRANSACTION, loop, cluster),

@@ -1,11 +1,17 @@
 package io.lockstep.pgwire;
 
+import io.lockstep.runtime.async.LoopFuture;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** What the start-up phase of a connection needs from the database. */
 public interface Backend {
+    /** Completes once {@link #findVerifier} reflects every completed change of a user. A failure refuses the client. */
+    default LoopFuture<Void> awaitCurrentUsers() {
+        return LoopFuture.DONE;
+    }
+
     /** Returns the verifier to authenticate {@code user} against, or null to accept the client without a password. */
     @Nullable
     ScramVerifier findVerifier(String user, boolean isLoopback);

@@ -7,6 +7,7 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.work.Computation;
 import io.lockstep.runtime.work.WorkInterruption;
 import io.lockstep.runtime.work.WorkMeter;
@@ -431,8 +432,14 @@ public final class PgConnection implements ConnectionHandler {
         if (type == InputBuffer.INCOMPLETE) {
             return false;
         }
-        switch (current.handleMessage(type, body)) {
+        advanceHandshake(current, current.handleMessage(type, body));
+        return true;
+    }
+
+    private void advanceHandshake(StartupHandshake current, StartupHandshake.Outcome outcome) {
+        switch (outcome) {
             case IN_PROGRESS -> output.requestFlush();
+            case STARTUP_RECEIVED -> authenticateWhenCurrent(current);
             case CLOSED -> close();
             case AUTHENTICATED -> {
                 cancelTimeout();
@@ -440,7 +447,25 @@ public final class PgConnection implements ConnectionHandler {
                 handshake = null;
             }
         }
-        return true;
+    }
+
+    private void authenticateWhenCurrent(StartupHandshake current) {
+        LoopFuture<Void> users = current.awaitCurrentUsers();
+        if (users.hasSucceeded()) {
+            advanceHandshake(current, current.startAuthentication());
+            return;
+        }
+        suspend();
+        users.thenRun(() -> {
+                    if (!isClosed) {
+                        advanceHandshake(current, current.startAuthentication());
+                    }
+                })
+                .addCallbacks(_ -> resume(), failure -> {
+                    if (!isClosed) {
+                        terminate(SqlException.convertFailure(failure, "cannot start the session"));
+                    }
+                });
     }
 
     private void dispatchCopyMessage(int type, @Nullable SqlException refusal, CopyInHandler receiver) {

@@ -1,6 +1,7 @@
 package io.lockstep.pgwire;
 
 import io.lockstep.runtime.Connection;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.ArrayList;
@@ -22,6 +23,8 @@ final class StartupHandshake {
 
     enum Outcome {
         IN_PROGRESS,
+        /** {@link #startAuthentication} must follow {@link #awaitCurrentUsers}. */
+        STARTUP_RECEIVED,
         AUTHENTICATED,
         CLOSED
     }
@@ -58,7 +61,7 @@ final class StartupHandshake {
             }
             default -> {
                 readStartupPacket(code, body);
-                yield startAuthentication();
+                yield Outcome.STARTUP_RECEIVED;
             }
         };
     }
@@ -105,7 +108,11 @@ final class StartupHandshake {
         }
     }
 
-    private Outcome startAuthentication() {
+    LoopFuture<Void> awaitCurrentUsers() {
+        return backend.awaitCurrentUsers();
+    }
+
+    Outcome startAuthentication() {
         String user = parameters.getOrDefault("user", "");
         if (user.isEmpty()) {
             throw new SqlException(

@@ -97,7 +97,8 @@ final class ProjectorReplica {
                 scannedRowCount,
                 totalRowCount,
                 failure,
-                /* readCost= */ 0);
+                /* readCost= */ 0,
+                /* hasRowErrors= */ false);
     }
 
     private long toReportedCut(long cut) {

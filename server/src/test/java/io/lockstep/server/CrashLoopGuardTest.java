@@ -117,7 +117,8 @@ class CrashLoopGuardTest {
                         0,
                         0,
                         null,
-                        0))
+                        0,
+                        /* hasRowErrors= */ false))
                 .toList();
     }
 

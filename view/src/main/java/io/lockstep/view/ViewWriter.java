@@ -130,7 +130,8 @@ final class ViewWriter {
                             0,
                             0,
                             replica.failure(),
-                            replica.readCost());
+                            replica.readCost(),
+                            replica.hasRowErrors());
                 })
                 .toList();
     }

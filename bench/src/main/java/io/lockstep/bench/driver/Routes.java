@@ -27,14 +27,15 @@ import java.util.Set;
  * @param viewHosts the replicas of each view partition
  * @param shardHosts the leader of each shard
  * @param hotKeyHosts all view replicas, as one partition
- * @param upHosts the nodes that are up
+ * @param upHosts the nodes that are up, or may be
  */
 record Routes(
         List<List<HostAndPort>> viewHosts,
         List<List<HostAndPort>> shardHosts,
         List<List<HostAndPort>> hotKeyHosts,
         Set<HostAndPort> upHosts) {
-    private static final String NODE_QUERY = "SELECT node_id, sql_address, state = 'up' FROM lockstep.nodes";
+    private static final String NODE_QUERY =
+            "SELECT node_id, sql_address, state IN ('up', 'unknown') FROM lockstep.nodes";
     private static final String SHARD_QUERY = "SELECT leader_node_id FROM lockstep.shards ORDER BY shard_id";
     private static final String PAGE_QUERY = "SELECT * FROM product_page WHERE product_id = ?";
 

@@ -50,6 +50,7 @@ final class ClusterFeed {
     private final Function<Set<Long>, NodeStatus> buildStatusSource;
     private final FeedPublisher publisher;
     private final Upstream upstream;
+    private final ServingLease lease;
     private final Map<StatusKey, NodeStatus> unsentStatuses = new LinkedHashMap<>();
     private final Set<Long> buildingDataflowIds = new HashSet<>();
     private Cancellable heartbeatTimer = Cancellable.NONE;
@@ -73,12 +74,21 @@ final class ClusterFeed {
         this.publisher =
                 new FeedPublisher(endpoint, view.metadata(), view.latestCut(), view::findCut, view::viewBacklog);
         this.upstream = new Upstream(loop);
+        this.lease = new ServingLease(endpoint, view, upstream);
         this.schemaChangeNanos = loop.nowNanos();
         this.nextCompleteStatusNanos = loop.nowNanos();
         this.nextCatchUpNanos = loop.nowNanos();
         registerAddresses(view.metadata().nodes().values(), view.metadata().version());
         updateParents();
         scheduleHeartbeat(0);
+    }
+
+    ServingLease lease() {
+        return lease;
+    }
+
+    void onFetchUpdate(int nodeId, FeedMessage.FetchUpdate request) {
+        publisher.sendUpdate(nodeId, request.metadataVersion(), request.cutNumber(), Upstream.DISCONNECTED_NANOS);
     }
 
     void onHeartbeat(int nodeId, Heartbeat heartbeat) {
@@ -109,6 +119,7 @@ final class ClusterFeed {
             nextCatchUpNanos = loop.nowNanos() + CATCH_UP_INTERVAL_NANOS;
             sendHeartbeat(sender, List.of());
         }
+        lease.onFeedAdvanced();
         publisher.publish(view.metadata(), deltas, view.latestCut(), upstream.getAgeNanos());
     }
 

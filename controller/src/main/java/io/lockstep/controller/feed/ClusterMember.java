@@ -110,11 +110,11 @@ public final class ClusterMember {
         return session != null;
     }
 
-    /** Returns whether the feed is connected and every registered role has caught up. Thread-safe. */
+    /** Returns whether the feed is connected, the node has a lease, and every registered role has caught up. Thread-safe. */
     public boolean isCaughtUp() {
         Session current = session;
         return current != null
-                && current.view().isConnected()
+                && current.view().isStatusConfirmed(endpoint.loop().nowNanos())
                 && current.reporter().isCaughtUp();
     }
 
@@ -221,6 +221,9 @@ public final class ClusterMember {
         switch (message) {
             case FeedMessage.Update update -> session.feed().onUpdate(sender, update);
             case FeedMessage.Heartbeat heartbeat -> session.feed().onHeartbeat(sender.nodeId(), heartbeat);
+            case FeedMessage.LeaseRequest request -> session.feed().lease().answerRequest(sender, request);
+            case FeedMessage.LeaseGrant grant -> session.feed().lease().onGrant(sender, grant);
+            case FeedMessage.FetchUpdate request -> session.feed().onFetchUpdate(sender.nodeId(), request);
             case FeedMessage.ConfirmCommits _ -> {
                 long clusterId = session.view().metadata().clusterId();
                 session.reporter()

@@ -66,6 +66,20 @@ public sealed interface FeedMessage extends Message {
      */
     record CompleteState(byte[] metadata, Update update) implements FeedMessage {}
 
+    /** Asks for a {@link LeaseGrant}. {@code sentNanos} is a time of the process {@code incarnation}. */
+    record LeaseRequest(long incarnation, long sentNanos) implements FeedMessage {}
+
+    /**
+     * Answers a {@link LeaseRequest}.
+     *
+     * @param cutNumber the sender's latest cut, which the receiver needs before it uses this grant
+     * @param durationNanos a whole lease from the controller's leader, or the rest of the sender's own
+     */
+    record LeaseGrant(LeaseRequest request, long cutNumber, long durationNanos) implements FeedMessage {}
+
+    /** Asks a node for one {@link Update}, which does not count as contact with the controller. */
+    record FetchUpdate(long metadataVersion, long cutNumber) implements FeedMessage {}
+
     /** Sent straight to the controller by nodes that lead groups, of which there are at most one per shard. */
     record GroupReport(long clusterId, CommitList commits, List<Leadership> ledGroups) implements FeedMessage {}
 

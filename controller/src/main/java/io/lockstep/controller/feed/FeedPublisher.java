@@ -77,14 +77,15 @@ public final class FeedPublisher {
         if (heartbeat.treeChild() || expiryNanosByNodeId.size() < MAX_SUBSCRIBERS) {
             subscribe(nodeId);
         }
-        send(
-                nodeId,
-                heartbeat.metadataVersion(),
-                createUpdate(heartbeat.metadataVersion(), heartbeat.cutNumber(), ageNanos, backlogSource.get()));
+        sendUpdate(nodeId, heartbeat.metadataVersion(), heartbeat.cutNumber(), ageNanos);
+    }
+
+    void sendUpdate(int nodeId, long knownVersion, long knownCutNumber, long ageNanos) {
+        send(nodeId, knownVersion, createUpdate(knownVersion, knownCutNumber, ageNanos, backlogSource.get()));
     }
 
     public void sendCompleteState(int nodeId) {
-        send(nodeId, -1, createUpdate(-1, -1, 0, backlogSource.get()));
+        sendUpdate(nodeId, -1, -1, 0);
     }
 
     /** Advances to {@code newMetadata} and {@code newCut}. {@code deltas} lead to the former, or are empty if unknown. */

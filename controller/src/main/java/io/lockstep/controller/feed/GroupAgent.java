@@ -5,6 +5,7 @@ import io.lockstep.controller.feed.FeedMessage.Leadership;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
@@ -58,6 +59,17 @@ final class GroupAgent {
                 transferCount++;
             }
         }
+    }
+
+    /** Returns whether every shard replica of this host has applied its log up to {@code cut}. */
+    boolean hasApplied(Cut cut) {
+        for (int shardId = 0; shardId < view.metadata().shardCount(); shardId++) {
+            ReplicatedGroup group = replication.findGroup(shardId);
+            if (group != null && group.appliedPosition().index() < cut.index(shardId)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     List<Leadership> listLeaderships() {

@@ -42,6 +42,11 @@ final class GroupReporter {
     private long cutNumberAtLastFlush;
     private int controllerLeaderId;
 
+    /** Fixed until the replicas have applied it, since under load they may never be at the latest cut. */
+    private Cut awaitedCut;
+
+    private volatile long appliedCutNumber;
+
     /** A commit that cut {@code previousCutNumber} does not cover. */
     private record SampledCommit(int shardId, long index, long previousCutNumber, long timeMicros) {}
 
@@ -56,6 +61,7 @@ final class GroupReporter {
         this.catalogVersions = new long[terms.length];
         this.nextFlushNanos = loop.nowNanos();
         this.controllerLeaderId = view.metadata().controller().leaderId();
+        this.awaitedCut = view.latestCut();
         view.addMetadataListener(loop, this::followControllerLeader);
         loop.execute(this::tick);
     }
@@ -96,8 +102,17 @@ final class GroupReporter {
         loop.execute(() -> groups.confirmCommits(onConfirmed));
     }
 
+    /** Returns a recent cut that all shard replicas of this host have applied. Thread-safe. */
+    long getAppliedCutNumber() {
+        return appliedCutNumber;
+    }
+
     private void tick() {
         loop.schedule(ClusterFeed.HEARTBEAT_INTERVAL_NANOS, this::tick);
+        if (groups.hasApplied(awaitedCut)) {
+            appliedCutNumber = awaitedCut.number();
+            awaitedCut = view.latestCut();
+        }
         resendReports();
     }
 

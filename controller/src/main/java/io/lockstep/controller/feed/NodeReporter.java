@@ -82,7 +82,7 @@ final class NodeReporter implements StatusReporter {
     }
 
     boolean isCaughtUp() {
-        return catchUp.isCaughtUp() && haveRolesRecovered();
+        return catchUp.isCaughtUp(loop.nowNanos()) && haveRolesRecovered();
     }
 
     private boolean haveRolesRecovered() {
@@ -94,6 +94,11 @@ final class NodeReporter implements StatusReporter {
                 loop.nowNanos(),
                 view.isConnected(),
                 haveRolesRecovered(),
+                view.latestCut().number(),
+                groupReporters.stream()
+                        .mapToLong(GroupReporter::getAppliedCutNumber)
+                        .min()
+                        .orElse(Long.MAX_VALUE),
                 () -> view.computeLagMicros(
                         Math.min(findOldestAppliedCut(Role.PROJECTOR), findOldestAppliedCut(Role.VIEW))));
         return createStatus(incarnation, loopDelayNanos, /* isComplete= */ true, this::listProgress);

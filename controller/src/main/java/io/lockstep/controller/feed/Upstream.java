@@ -17,7 +17,7 @@ final class Upstream {
     private static final long STALE_NANOS = MILLISECONDS.toNanos(1200);
 
     private static final long SILENT_NANOS = MILLISECONDS.toNanos(500);
-    private static final long DISCONNECTED_NANOS = SECONDS.toNanos(3);
+    static final long DISCONNECTED_NANOS = SECONDS.toNanos(3);
 
     private final EventLoop loop;
     private Map<Address, Parent> parents = new LinkedHashMap<>();

@@ -21,10 +21,12 @@ final class CommandResponses {
     private final List<Waiter> waiters = new ArrayList<>();
     private final Draft draft;
     private final NodeTracker nodes;
+    private final LeaseTracker leases;
 
-    CommandResponses(Draft draft, NodeTracker nodes) {
+    CommandResponses(Draft draft, NodeTracker nodes, LeaseTracker leases) {
         this.draft = draft;
         this.nodes = nodes;
+        this.leases = leases;
     }
 
     void addWaiter(UUID requestId, Consumer<Message> responder) {
@@ -52,7 +54,7 @@ final class CommandResponses {
                             outcome == null
                                     ? ControllerMessage.BUILD_RUNNING
                                     : new ControllerMessage.RetryLater(
-                                            "every shard and live node to adopt the schema change"));
+                                            "every shard, every live node and half of the shard nodes to adopt the schema change"));
             return true;
         }
         return false;
@@ -66,7 +68,8 @@ final class CommandResponses {
             return new ControllerMessage.Completed(outcome.value());
         }
         boolean effective = draft.haveAllShardsReached(outcome.shardCatalogVersion())
-                && nodes.haveLiveNodesReached(outcome.value());
+                && nodes.haveLiveNodesReached(outcome.value())
+                && leases.haveOtherLeasesExpired(outcome.value());
         return effective
                 ? new ControllerMessage.Completed(Math.max(outcome.value(), draft.requireCoveringCut()))
                 : null;

@@ -1,10 +1,12 @@
 package io.lockstep.controller.leader;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.controller.feed.FeedPublisher;
 import io.lockstep.controller.feed.RelayTree;
+import io.lockstep.controller.feed.ServingLease;
 import io.lockstep.controller.leader.dataflow.BacklogMonitor;
 import io.lockstep.controller.leader.dataflow.BuildCoordinator;
 import io.lockstep.controller.leader.dataflow.CatalogUpgrade;
@@ -22,8 +24,11 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.cluster.ControllerMessage;
+import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.shard.ShardClient;
+import io.lockstep.replication.LogPosition;
+import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
@@ -56,6 +61,8 @@ public final class ControllerLeader {
     private final Draft draft;
     private final FeedPublisher publisher;
     private final NodeTracker nodes;
+    private final LeaseTracker leases;
+    private final ReplicationHost replication;
     private final SlowNodeDetector slowNodes;
     private final DuplicateProcessDetector duplicates;
     private final GroupTracker groups;
@@ -83,12 +90,14 @@ public final class ControllerLeader {
             Supplier<@Nullable ShardClient> shards,
             Consumer<ControllerEntry> log) {
         this.committed = committed;
+        this.replication = replication;
         endpoint = rpc.endpoint();
         draft = new Draft(endpoint.loop(), replication, committed, log);
         if (upgrade != null) {
             upgrade.applyTo(draft);
         }
         nodes = new NodeTracker(draft.metadata());
+        leases = new LeaseTracker(draft, nodes);
         DataflowHealth health = new DataflowHealth(nodes);
         backlogMonitor = new BacklogMonitor(draft, committed.cuts(), health);
         cutMerger = new CutMerger(draft, committed.cuts(), health);
@@ -109,7 +118,7 @@ public final class ControllerLeader {
         commitResolver = new CommitResolver(draft, builds, shards);
         tentativeChanges = new TentativeChanges(draft, builds, sessions);
         commands = new CommandExecutor(draft, committed.cuts(), builds, placer, sessions, tentativeChanges);
-        responses = new CommandResponses(draft, nodes);
+        responses = new CommandResponses(draft, nodes, leases);
         freshCuts = new FreshCutRounds(rpc, draft);
         queries = new StatusQueries(committed, nodes);
         sequenceCheckpoints = new SequenceCheckpoints(endpoint, draft, committed);
@@ -128,6 +137,7 @@ public final class ControllerLeader {
                 publisher.answerHeartbeat(sender.nodeId(), heartbeat, 0);
                 advanceCommands();
             }
+            case FeedMessage.LeaseRequest leaseRequest -> grantLease(sender, leaseRequest);
             case FeedMessage.Join join -> onJoin(sender, join);
             case ControllerMessage.Execute execute
             when !nodes.isRegistered(sender.nodeId(), execute.incarnation()) ->
@@ -196,6 +206,22 @@ public final class ControllerLeader {
         }
     }
 
+    /** A deposed leader may lack the latest schema change, so a quorum confirms this one first. */
+    private void grantLease(Address sender, FeedMessage.LeaseRequest request) {
+        requireNonNull(replication.findGroup(GroupPlacement.CONTROLLER_GROUP_ID))
+                .readIndex(new ReplicatedGroup.ReadIndexCallback() {
+                    @Override
+                    public void onConfirmed(LogPosition appliedPosition) {
+                        long cutNumber = committed.cuts().latestCut().number();
+                        endpoint.send(
+                                sender, new FeedMessage.LeaseGrant(request, cutNumber, ServingLease.DURATION_NANOS));
+                    }
+
+                    @Override
+                    public void onNotLeader() {}
+                });
+    }
+
     private void advanceCommands() {
         supervisor.advanceBuilds();
         responses.sendReadyResponses();
@@ -206,6 +232,7 @@ public final class ControllerLeader {
         pendingJoins.values().forEach(this::admitNode);
         pendingJoins.clear();
         nodes.updateLiveness(TICK_NANOS);
+        leases.update();
         advanceCommands();
         freshCuts.answerExpiredRequests();
         draft.schedule(TICK_NANOS, this::tick);

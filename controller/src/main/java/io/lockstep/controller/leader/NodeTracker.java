@@ -116,8 +116,11 @@ public final class NodeTracker {
                 descriptor.nodeId(),
                 descriptor.peerAddress(),
                 descriptor.roles());
+        boolean isNew = descriptor.roles().contains(Role.SHARD)
+                && (existing == null || existing.isNew() || !existing.hasRole(Role.SHARD));
         metadata.putNode(new ClusterNode(
-                descriptor, join.incarnation(), Liveness.RECOVERING, existing != null && existing.draining()));
+                        descriptor, join.incarnation(), Liveness.RECOVERING, existing != null && existing.draining())
+                .withNew(isNew));
         observations.remove(descriptor.nodeId());
         return true;
     }
@@ -156,6 +159,12 @@ public final class NodeTracker {
                 metadata.putNode(node.withLiveness(liveness));
             }
         }
+    }
+
+    /** Returns the latest cut that the current process of {@code nodeId} has reported to this leader, or -1. */
+    long getReportedCut(int nodeId) {
+        IndexedStatus latest = getObservation(nodeId).latest;
+        return latest == null ? -1 : latest.status.cutNumber();
     }
 
     boolean haveLiveNodesReached(long cutNumber) {

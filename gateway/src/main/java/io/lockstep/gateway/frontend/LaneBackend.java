@@ -1,6 +1,7 @@
 package io.lockstep.gateway.frontend;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.session.Session;
@@ -14,6 +15,7 @@ import io.lockstep.pgwire.PgConnection;
 import io.lockstep.pgwire.ScramVerifier;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Authenticates the clients of one event loop and opens their sessions. */
 public final class LaneBackend implements Backend {
+    private static final long LEASE_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
     private final Lane lane;
     private final ClientRegistry clients;
     private final BufferPool buffers;
@@ -45,6 +49,11 @@ public final class LaneBackend implements Backend {
 
     public ConnectionHandler accept(Connection connection) {
         return new PgConnection(connection, lane.loop(), queue, buffers, this);
+    }
+
+    @Override
+    public LoopFuture<Void> awaitCurrentUsers() {
+        return lane.leaseWaiters().awaitLease(LEASE_TIMEOUT_NANOS);
     }
 
     @Override

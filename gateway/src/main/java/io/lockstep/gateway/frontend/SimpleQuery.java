@@ -108,7 +108,7 @@ record SimpleQuery(
         if (shape == null) {
             return executeParsed(entry.parsed);
         }
-        if (session.token().isAheadOfNode()) {
+        if (session.token().isAheadOfNode() || !session.hasCurrentSchema()) {
             return executeOriginal(entry);
         }
         // If the shape fails, the original text either succeeds or gives the better error, unless it would only wait

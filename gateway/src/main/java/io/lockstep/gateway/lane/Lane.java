@@ -21,6 +21,7 @@ public record Lane(
         ViewClient views,
         AuditClient audits,
         CutWaiters cutWaiters,
+        LeaseWaiters leaseWaiters,
         TurnQueue pageTurns,
         TokenReporter tokenReporter,
         WritePacer transactionPacer,

@@ -123,9 +123,12 @@ public final class WritePacer {
         lastAdjustmentNanos += elapsedNanos;
         history.recordSample(cluster.latestCut().number());
         ViewBacklog backlog = cluster.viewBacklog();
-        List<ViewBacklog.Entry> lagging = backlog.entries().stream()
-                .filter(entry -> kind == Kind.BULK || !(entry.isStalled() || entry.hasFanOut()))
-                .toList();
+        // Without the controller, the last measurement never changes, and views get no cuts to fall behind.
+        List<ViewBacklog.Entry> lagging = !cluster.isConnected()
+                ? List.of()
+                : backlog.entries().stream()
+                        .filter(entry -> kind == Kind.BULK || !(entry.isStalled() || entry.hasFanOut()))
+                        .toList();
         adjustRate(
                 lagging.stream().mapToLong(ViewBacklog.Entry::appliedCut).min().orElse(backlog.cutNumber()),
                 elapsedNanos / 1e9);

@@ -14,6 +14,7 @@ import com.google.common.math.LongMath;
 import com.google.common.net.HostAndPort;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterStatus;
 import io.lockstep.protocol.cluster.ClusterView;
@@ -29,6 +30,8 @@ import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.InvalidDefinition;
 import io.lockstep.sql.catalog.Sequence;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.system.SystemCatalog;
 import io.lockstep.sql.type.DateTimes;
@@ -40,6 +43,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -51,16 +55,17 @@ import org.jspecify.annotations.Nullable;
 /** The relations in the schema {@code lockstep}, which describe the cluster. */
 public final class SystemViews {
     private static final int SEQUENCES_PER_REQUEST = 1024;
+    private static final Set<String> NODE_STATUS_VIEWS = Set.of("lockstep.nodes", "lockstep.shards");
 
     private record Definition(List<ResultColumn> columns, Function<Session, LoopFuture<List<Object[]>>> rows) {}
 
     private static final ImmutableMap<String, Definition> DEFINITIONS = ImmutableMap.of(
             "lockstep.shards",
-            defineLocal(
+            defineStatus(
                     "shard_id int4, leader_node_id int4, commit_index int8, replica_node_ids text",
                     SystemViews::listShards),
             "lockstep.nodes",
-            defineLocal(
+            defineStatus(
                     "node_id int4, sql_host text, sql_port int4, state text, roles text, hosted_roles text, "
                             + "zone text, draining bool, sql_address text, http_address text, slow bool, "
                             + "max_feature_version int4",
@@ -83,18 +88,26 @@ public final class SystemViews {
                     SystemViews::listPositions),
             "lockstep.view_builds",
             defineRemote(
-                    "view_name text, generation int8, state text, rows_done int8, rows_total int8, failure text",
+                    "view_name text, generation int8, state text, rows_done int8, rows_total int8, failure text, read_error text",
                     SystemViews::listBuilds),
             "lockstep.audits",
             defineRemote(
-                    "view_name text, cut int8, row_count int8, mismatch_count int8, finished_at timestamptz, detail text",
-                    (_, status) -> listAudits(status)));
+                    "view_name text, cut int8, row_count int8, mismatch_count int8, finished_at timestamptz, detail text, is_current bool",
+                    SystemViews::listAudits));
 
     /** The columns of each view, by qualified name. */
     public static final ImmutableMap<String, List<ResultColumn>> COLUMNS =
             ImmutableMap.copyOf(Maps.transformValues(DEFINITIONS, Definition::columns));
 
     private SystemViews() {}
+
+    public static boolean readsOnlyNodeStatus(Plan plan) {
+        List<? extends Plan> scans = Plans.getScans(plan);
+        return !scans.isEmpty()
+                && scans.stream()
+                        .allMatch(scan ->
+                                scan instanceof Plan.SystemScan system && NODE_STATUS_VIEWS.contains(system.name()));
+    }
 
     /** Returns the rows of a view in {@code lockstep}, {@code pg_catalog} or {@code information_schema}. */
     static LoopFuture<List<Object[]>> fetchRows(Session session, String name) {
@@ -160,17 +173,17 @@ public final class SystemViews {
         return Math.clamp(value, sequence.minValue(), sequence.maxValue());
     }
 
-    private static Stream<Object[]> listShards(ClusterView cluster) {
+    private static Stream<Object[]> listShards(ClusterView cluster, boolean isConfirmed) {
         Cut cut = cluster.latestCut();
         return cluster.metadata().shards().stream()
                 .map(shard -> createRow(
                         shard.groupId(),
-                        shard.leaderId() == GroupPlacement.NO_LEADER ? null : shard.leaderId(),
+                        !isConfirmed || shard.leaderId() == GroupPlacement.NO_LEADER ? null : shard.leaderId(),
                         cut.index(shard.groupId()),
                         Joiner.on(',').join(shard.voters())));
     }
 
-    private static Stream<Object[]> listNodes(ClusterView cluster) {
+    private static Stream<Object[]> listNodes(ClusterView cluster, boolean isConfirmed) {
         ClusterMetadata metadata = cluster.metadata();
         SetMultimap<Integer, Role> hostedRoles = metadata.listHostedRoles();
         return metadata.nodes().values().stream().map(node -> {
@@ -180,7 +193,7 @@ public final class SystemViews {
                     node.nodeId(),
                     sqlAddress.getHost(),
                     sqlAddress.getPortOrDefault(0),
-                    node.liveness(),
+                    node.formatState(isConfirmed),
                     Joiner.on(',').join(descriptor.roles()).toLowerCase(Locale.ROOT),
                     Joiner.on(',').join(hostedRoles.get(node.nodeId())).toLowerCase(Locale.ROOT),
                     descriptor.zone(),
@@ -249,8 +262,24 @@ public final class SystemViews {
                             leadingReplicas.stream()
                                     .mapToLong(ReplicaProgress::rowsTotal)
                                     .sum(),
-                            describeFailure(replicas.get(dataflow.id())));
+                            describeFailure(replicas.get(dataflow.id())),
+                            describeReadError(dataflow, replicas.get(dataflow.id())));
                 });
+    }
+
+    private static @Nullable String describeReadError(Dataflow dataflow, List<ClusterStatus.Replica> replicas) {
+        if (dataflow.state() != Dataflow.State.ACTIVE) {
+            return null;
+        }
+        List<ReplicaProgress> readable = replicas.stream()
+                .map(ClusterStatus.Replica::progress)
+                .filter(progress -> progress.role() == Role.VIEW && progress.appliedCut() != ReplicaProgress.NO_CUT)
+                .toList();
+        if (readable.stream().mapToInt(ReplicaProgress::partition).distinct().count()
+                < dataflow.viewNodeIds().size()) {
+            return "a partition has no live replica";
+        }
+        return readable.stream().anyMatch(ReplicaProgress::hasRowErrors) ? "an expression fails for some rows" : null;
     }
 
     private static @Nullable String describeFailure(List<ClusterStatus.Replica> replicas) {
@@ -263,7 +292,7 @@ public final class SystemViews {
         return null;
     }
 
-    private static Stream<Object[]> listAudits(ClusterStatus status) {
+    private static Stream<Object[]> listAudits(ClusterMetadata metadata, ClusterStatus status) {
         return status.audits().stream()
                 .map(audit -> createRow(
                         audit.viewName(),
@@ -271,7 +300,16 @@ public final class SystemViews {
                         audit.rowCount(),
                         audit.mismatchCount(),
                         DateTimes.fromUnixMicros(audit.finishedAtMicros()),
-                        audit.detail()));
+                        audit.detail(),
+                        isCurrent(metadata, audit)));
+    }
+
+    /** Returns whether {@code audit} covered a generation that still serves reads under the same name. */
+    private static boolean isCurrent(ClusterMetadata metadata, AuditRecord audit) {
+        return metadata.dataflows().listByRelation(audit.relationId()).stream()
+                .anyMatch(dataflow -> dataflow.state() == Dataflow.State.ACTIVE
+                        && dataflow.isReadableAt(audit.cut())
+                        && getRelationName(metadata, dataflow).equals(audit.viewName()));
     }
 
     private static String getRelationName(ClusterMetadata metadata, Dataflow dataflow) {
@@ -286,6 +324,16 @@ public final class SystemViews {
                 parseColumns(columns),
                 session -> LoopFuture.completedFuture(
                         rows.apply(session.lane().cluster()).toList()));
+    }
+
+    /** Like {@link #defineLocal}, for rows that depend on {@link ClusterView#isStatusConfirmed}. */
+    private static Definition defineStatus(String columns, BiFunction<ClusterView, Boolean, Stream<Object[]>> rows) {
+        return new Definition(parseColumns(columns), session -> {
+            ClusterView cluster = session.lane().cluster();
+            boolean isConfirmed =
+                    cluster.isStatusConfirmed(session.lane().loop().nowNanos());
+            return LoopFuture.completedFuture(rows.apply(cluster, isConfirmed).toList());
+        });
     }
 
     private static Definition defineRemote(

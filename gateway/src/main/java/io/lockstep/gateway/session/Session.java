@@ -259,6 +259,17 @@ public final class Session {
                 .thenCompose(_ -> token.awaitNode().exceptionally(_ -> null));
     }
 
+    /** Returns whether a statement that has already arrived may use this node's schema. A held cut has its own. */
+    public boolean hasCurrentSchema() {
+        return lane.leaseWaiters().hasLease() || transaction.isolation().getHeldSnapshot() != null;
+    }
+
+    /** Waits, for at most {@code lockstep.wait_timeout}, until the node has a lease. */
+    public LoopFuture<Void> awaitLease() {
+        return cancellation.startOperation(
+                () -> lane.leaseWaiters().awaitLease(settings().waitTimeoutNanos()));
+    }
+
     public LoopFuture<Void> sleep(long durationNanos) {
         return cancellation.start(result -> lane.loop().schedule(durationNanos, () -> result.complete(null)));
     }

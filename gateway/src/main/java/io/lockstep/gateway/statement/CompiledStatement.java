@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.lockstep.gateway.query.PageRead;
 import io.lockstep.gateway.query.PreparedQuery;
+import io.lockstep.gateway.query.SystemViews;
 import io.lockstep.gateway.write.PreparedWrite;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.FormatCodes;
@@ -160,6 +161,17 @@ final class CompiledStatement {
                 && select.lock() == null
                 && getQuery().readsStoredRows()
                 && !getQuery().hasSideEffects();
+    }
+
+    /** Returns false for statements that concern only the session or the node's status, and so run without a lease. */
+    boolean needsCurrentSchema() {
+        return switch (command()) {
+            case SessionCommand.Show show -> show.name().equals("is_superuser");
+            case SessionCommand.Prepare _ -> true;
+            case SessionCommand _ -> false;
+            case Command.Query select -> !isEmpty() && !SystemViews.readsOnlyNodeStatus(select.plan());
+            default -> true;
+        };
     }
 
     /** Returns whether {@code other} has the same definition of everything that the statement reads and writes. */

@@ -67,7 +67,6 @@ public final class StatementExecutor {
     /** Runs or continues {@code portal}. A {@code maxRowCount} of 0 means no limit. */
     public LoopFuture<Void> execute(Portal portal, int maxRowCount) {
         long rowLimit = maxRowCount == 0 || !portal.statement().returnsRows() ? ResultCursor.ALL_ROWS : maxRowCount;
-        Command command = portal.statement().compiled().command();
         portal.statement().checkTransactionState(session);
         if (portal.hasStarted()) {
             lazyTransaction.start();
@@ -79,6 +78,13 @@ public final class StatementExecutor {
                 && portal.statement().compiled().accessesRows()) {
             throw new SqlException(OVERLOADED);
         }
+        return session.hasCurrentSchema() || !portal.statement().compiled().needsCurrentSchema()
+                ? startPortal(portal, rowLimit)
+                : session.awaitLease().thenCompose(_ -> startPortal(portal, rowLimit));
+    }
+
+    private LoopFuture<Void> startPortal(Portal portal, long rowLimit) {
+        Command command = portal.statement().compiled().command();
         portal.markStarted();
         retries = null;
         session.beginStatement();
@@ -120,7 +126,9 @@ public final class StatementExecutor {
                     }
                     portal.markStarted();
                     retries = null;
-                    return flushWrites().thenCompose(_ -> bindToCatalog(portal, NO_ROWS));
+                    return flushWrites()
+                            .thenCompose(_ -> session.hasCurrentSchema() ? LoopFuture.DONE : session.awaitLease())
+                            .thenCompose(_ -> bindToCatalog(portal, NO_ROWS));
                 });
     }
 

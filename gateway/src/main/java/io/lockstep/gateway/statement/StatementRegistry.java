@@ -80,8 +80,19 @@ public final class StatementRegistry {
                 .whenComplete((_, _) -> memory.release(textBytes));
     }
 
-    /** Prepares {@code parsed} once this node has every schema change that the session's token may reflect. */
+    /** Prepares {@code parsed} once this node has every schema change that has returned, or that the session's token may reflect. */
     public LoopFuture<PreparedStatement> prepareWhenCurrent(ParsedStatement parsed) {
+        if (session.hasCurrentSchema() || session.coordinator().isFailed()) {
+            return prepareAtToken(parsed);
+        }
+        return prepare(parsed)
+                .handleCompose((statement, failure) ->
+                        failure == null && !statement.compiled().needsCurrentSchema()
+                                ? LoopFuture.completedFuture(statement)
+                                : session.awaitLease().thenCompose(_ -> prepareAtToken(parsed)));
+    }
+
+    private LoopFuture<PreparedStatement> prepareAtToken(ParsedStatement parsed) {
         LoopFuture<PreparedStatement> attempt = prepare(parsed);
         if (!session.token().isAheadOfNode()) {
             return attempt;

@@ -5,6 +5,13 @@ package io.lockstep.protocol.cluster;
  *
  * @param finishedAtMicros microseconds since the Unix epoch
  * @param detail the differing keys and replicas, or an empty string
+ * @param relationId 0 if an earlier release has recorded the audit
  */
 public record AuditRecord(
-        String viewName, long cut, long rowCount, long mismatchCount, long finishedAtMicros, String detail) {}
+        String viewName,
+        long cut,
+        long rowCount,
+        long mismatchCount,
+        long finishedAtMicros,
+        String detail,
+        int relationId) {}

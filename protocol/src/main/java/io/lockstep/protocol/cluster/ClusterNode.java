@@ -1,15 +1,20 @@
 package io.lockstep.protocol.cluster;
 
+import java.util.Locale;
+
 /**
  * A registered node.
  *
  * @param incarnation a random number that identifies the node's current process
  * @param draining whether an operator has asked to move all replicas off the node
  * @param slow whether the node responds much later than its peers, so that work which others can do should avoid it
+ * @param isNew whether some shard nodes may still grant leases by a majority that omits this shard node
  */
 public record ClusterNode(
-        NodeDescriptor descriptor, long incarnation, Liveness liveness, boolean draining, boolean slow) {
-    /** The failure detector's result. It is a routing hint on which safety never depends. */
+        NodeDescriptor descriptor, long incarnation, Liveness liveness, boolean draining, boolean slow, boolean isNew) {
+    public static final String UNKNOWN_STATE = "unknown";
+
+    /** The failure detector's result. A wrong one costs only time: a node that is not live gets no lease. */
     public enum Liveness {
         /** Sends heartbeats, and all its replicas have caught up. */
         UP,
@@ -22,7 +27,7 @@ public record ClusterNode(
     }
 
     public ClusterNode(NodeDescriptor descriptor, long incarnation, Liveness liveness, boolean draining) {
-        this(descriptor, incarnation, liveness, draining, false);
+        this(descriptor, incarnation, liveness, draining, false, false);
     }
 
     public int nodeId() {
@@ -46,15 +51,24 @@ public record ClusterNode(
         return isUp() && !slow;
     }
 
+    /** Returns the state to report. A node that has lost the controller cannot tell whether any node is still live. */
+    public String formatState(boolean isStatusConfirmed) {
+        return isStatusConfirmed || !isLive() ? liveness.name().toLowerCase(Locale.ROOT) : UNKNOWN_STATE;
+    }
+
     public ClusterNode withLiveness(Liveness value) {
-        return new ClusterNode(descriptor, incarnation, value, draining, slow);
+        return new ClusterNode(descriptor, incarnation, value, draining, slow, isNew);
     }
 
     public ClusterNode withDraining(boolean value) {
-        return new ClusterNode(descriptor, incarnation, liveness, value, slow);
+        return new ClusterNode(descriptor, incarnation, liveness, value, slow, isNew);
     }
 
     public ClusterNode withSlow(boolean value) {
-        return new ClusterNode(descriptor, incarnation, liveness, draining, value);
+        return new ClusterNode(descriptor, incarnation, liveness, draining, value, isNew);
+    }
+
+    public ClusterNode withNew(boolean value) {
+        return new ClusterNode(descriptor, incarnation, liveness, draining, slow, value);
     }
 }

@@ -35,6 +35,17 @@ public interface ClusterView {
     /** Returns false while this node has lost contact with the controller, so that newer cuts may exist. */
     boolean isConnected();
 
+    /**
+     * Returns whether {@link #metadata} and {@link #latestCut}, read after this call, have every schema change that
+     * returned before {@code nowNanos}, a time of {@link EventLoop#nowNanos}.
+     */
+    boolean hasLease(long nowNanos);
+
+    /** Returns whether the liveness of nodes and the leaders of shards in {@link #metadata} are recent. */
+    default boolean isStatusConfirmed(long nowNanos) {
+        return isConnected() && hasLease(nowNanos);
+    }
+
     /** Runs {@code listener} on {@code loop} after {@link #latestCut} changes. Several changes may share one call. */
     Cancellable addCutListener(EventLoop loop, Runnable listener);
 

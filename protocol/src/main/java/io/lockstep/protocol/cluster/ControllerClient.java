@@ -86,7 +86,7 @@ public final class ControllerClient {
         return executeWithoutResult(new ControllerCommand.AlterSystem(name, value));
     }
 
-    /** Reserves {@code count} consecutive arguments for {@code Sequence.getValue}, and returns the first. */
+    /** Reserves {@code count} consecutive arguments for {@code Sequence.getValue}, and returns the first. A timeout gives 57P03, because a range that nobody received is only a gap. */
     public LoopFuture<Long> allocateSequenceRange(int sequenceId, int count) {
         return execute(new ControllerCommand.AllocateSequenceRange(sequenceId, count))
                 .exceptionallyCompose(failure -> isOutcomeEvicted(failure)
@@ -288,6 +288,9 @@ public final class ControllerClient {
                 return;
             }
             String sqlState = switch (request) {
+                case ControllerMessage.Execute execute
+                when execute.command() instanceof ControllerCommand.AllocateSequenceRange ->
+                    SqlState.CANNOT_CONNECT_NOW;
                 case ControllerMessage.Execute _ -> SqlState.TRANSACTION_RESOLUTION_UNKNOWN;
                 case ControllerMessage.FetchFreshCut _ -> SqlState.LOCK_NOT_AVAILABLE;
                 default -> SqlState.CANNOT_CONNECT_NOW;

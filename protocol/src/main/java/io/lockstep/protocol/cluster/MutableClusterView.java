@@ -22,6 +22,7 @@ public final class MutableClusterView implements ClusterView {
     private volatile Cut latestCut;
     private volatile ViewBacklog viewBacklog = ViewBacklog.EMPTY;
     private volatile boolean connected = true;
+    private volatile long leaseExpiryNanos = Long.MAX_VALUE;
 
     public MutableClusterView(ClusterMetadata metadata, Cut cut) {
         this(metadata, cut, /* incarnation= */ 0);
@@ -61,6 +62,15 @@ public final class MutableClusterView implements ClusterView {
 
     public void setConnected(boolean value) {
         connected = value;
+    }
+
+    public void setLeaseExpiryNanos(long value) {
+        leaseExpiryNanos = value;
+    }
+
+    @Override
+    public boolean hasLease(long nowNanos) {
+        return nowNanos < leaseExpiryNanos;
     }
 
     @Override

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param failure why the replica cannot continue without a sibling's state. Once all live replicas of a partition
  *     report one, the controller rebuilds the dataflow under a new id. See {@link ReplicaFailures}.
  * @param readCost the work of all reads that a view replica has served since it started, in rows
+ * @param hasRowErrors whether a view replica stores the error of an expression, with which reads fail
  */
 public record ReplicaProgress(
         long dataflowId,
@@ -24,6 +25,7 @@ public record ReplicaProgress(
         long rowsDone,
         long rowsTotal,
         @Nullable SqlError failure,
-        long readCost) {
+        long readCost,
+        boolean hasRowErrors) {
     public static final long NO_CUT = -1;
 }

@@ -14,6 +14,7 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpsExchange;
 import io.lockstep.client.ConnectionOptions;
 import io.lockstep.client.DatabaseUrl;
+import io.lockstep.protocol.cluster.ClusterNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -33,14 +34,12 @@ import org.jspecify.annotations.Nullable;
 final class ConsoleStatusHandler implements HttpHandler {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final String BASIC_SCHEME = "Basic ";
-    private static final Map<String, String> QUERIES = ImmutableMap.of(
-            "nodes", "SELECT * FROM lockstep.nodes ORDER BY node_id",
-            "shards", "SELECT * FROM lockstep.shards ORDER BY shard_id",
+    private static final Map<String, String> CONTROLLER_QUERIES = ImmutableMap.of(
             "positions",
                     "SELECT view_name, shard_id, min(cut) AS cut, min(applied_index) AS applied_index, max(lag_ms) AS lag_ms,"
                             + " count(*) AS replica_count FROM lockstep.view_positions GROUP BY 1, 2 ORDER BY 1, 2",
-            "builds", "SELECT * FROM lockstep.view_builds ORDER BY view_name",
-            "audits", "SELECT * FROM lockstep.audits ORDER BY finished_at DESC");
+            "builds", "SELECT * FROM lockstep.view_builds WHERE state <> 'retired' ORDER BY view_name",
+            "audits", "SELECT * FROM lockstep.audits WHERE is_current ORDER BY finished_at DESC");
 
     private final HostAndPort sqlAddress;
     private final MeterRegistry metrics;
@@ -96,7 +95,14 @@ final class ConsoleStatusHandler implements HttpHandler {
                             .value(MILLISECONDS));
         }
         try {
-            for (Map.Entry<String, String> query : QUERIES.entrySet()) {
+            List<Map<String, Object>> nodes = queryRows(connection, "SELECT * FROM lockstep.nodes ORDER BY node_id");
+            status.put("nodes", nodes);
+            status.put("shards", queryRows(connection, "SELECT * FROM lockstep.shards ORDER BY shard_id"));
+            if (nodes.stream().anyMatch(node -> ClusterNode.UNKNOWN_STATE.equals(node.get("state")))) {
+                status.put("error", "this node has no contact with the controller");
+                return status;
+            }
+            for (Map.Entry<String, String> query : CONTROLLER_QUERIES.entrySet()) {
                 status.put(query.getKey(), queryRows(connection, query.getValue()));
             }
         } catch (SQLException e) {

@@ -43,6 +43,9 @@ public final class FeatureVersion {
     /** A restore proves that it has bound its definitions for the cluster's version. Older commands only claim it. */
     public static final int VERSIONED_RESTORE = 2;
 
+    /** A node answers statements only under a lease, which a schema change waits for. */
+    public static final int SERVING_LEASES = 2;
+
     public static final int LATEST = 2;
 
     public static final VersionRange SUPPORTED = new VersionRange(OLDEST, LATEST);

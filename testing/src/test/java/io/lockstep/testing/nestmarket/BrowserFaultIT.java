@@ -50,8 +50,8 @@ class BrowserFaultIT extends BrowserTestBase {
             cluster.sendSignal(0, "CONT");
         }
 
-        knownBug.expectIntermittentFailure(HEALTHY);
         assertThat(health).isNotEqualTo(HEALTHY);
+        waitForText(HEALTH, HEALTHY);
     }
 
     @Test
@@ -63,19 +63,18 @@ class BrowserFaultIT extends BrowserTestBase {
                 .hasMessageContaining("division by zero");
         String health = pollUntilUnhealthy(Duration.ofSeconds(15));
 
-        knownBug.expectIntermittentFailure(HEALTHY);
         assertThat(health).isNotEqualTo(HEALTHY);
+        waitForText(HEALTH, "quotients (an expression fails for some rows)");
     }
 
     @Test
     void droppedViewRaisesNoAlarm() throws Exception {
         openConsole();
         waitForText(HEALTH, HEALTHY);
-        cluster.execute("DROP MATERIALIZED VIEW quotients");
+        cluster.execute("CREATE INDEX by_n ON divisors (n)", "DROP INDEX by_n", "DROP MATERIALIZED VIEW quotients");
         String health = pollUntilUnhealthy(Duration.ofSeconds(10));
 
-        knownBug.expectIntermittentFailure("Views without a live replica");
-        assertThat(health).doesNotContain("without a live replica");
+        assertThat(health).doesNotContain("live replica", "quotients", "divisors");
     }
 
     @Test
@@ -93,7 +92,6 @@ class BrowserFaultIT extends BrowserTestBase {
                 .findFirst()
                 .orElseThrow();
 
-        knownBug.expectIntermittentFailure("777 rows equal");
         assertThat(row).doesNotContain("777 rows");
     }
 

@@ -7,7 +7,6 @@ import com.google.common.collect.Multiset;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.simulation.SimulatedNetwork;
-import io.lockstep.sql.SqlState;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,8 +69,17 @@ class ControllerOutageSimulationTest extends ScriptedSimulationBase {
             result = session.query(insert);
         }
 
-        knownBug.expectFailure("ERROR 08007");
+        knownBug.expectFailure("ERROR 57P03");
         assertThat(result).isEqualTo("1");
+    }
+
+    @Test
+    void insertWithoutASequenceRangeReportsThatNothingWasWritten() {
+        session.execute("CREATE TABLE tickets (k int, id bigint GENERATED ALWAYS AS IDENTITY, PRIMARY KEY (k, id))");
+        killControllerMajority();
+
+        assertThat(session.query("INSERT INTO tickets (k) VALUES (1)")).isEqualTo("ERROR 57P03");
+        assertThat(session.execute("SELECT count(*) FROM tickets WHERE k = 1")).isEqualTo("0");
     }
 
     @Test
@@ -111,7 +119,6 @@ class ControllerOutageSimulationTest extends ScriptedSimulationBase {
         startWriters(5);
         runForSeconds(10);
 
-        knownBug.expectFailure(SqlState.INSUFFICIENT_RESOURCES);
         assertThat(writeOutcomes.elementSet()).containsOnly("committed");
     }
 

@@ -37,7 +37,6 @@ class CutOffNodeSimulationTest extends ScriptedSimulationBase {
         runForSeconds(60);
         String result = isolated.query("SELECT cents FROM price_list");
 
-        knownBug.expectFailure("\"100\"");
         assertThat(result).matches("200|ERROR .*");
     }
 
@@ -48,7 +47,6 @@ class CutOffNodeSimulationTest extends ScriptedSimulationBase {
         runForSeconds(60);
         String result = isolated.query("SELECT count(*) FROM lockstep.nodes WHERE node_id < 2 AND state = 'up'");
 
-        knownBug.expectFailure("\"2\"");
         assertThat(result).matches("0|ERROR .*");
     }
 }

@@ -182,7 +182,8 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                 0,
                 0,
                 failure,
-                running == null ? 0 : running.getTables().getReadCost());
+                running == null ? 0 : running.getTables().getReadCost(),
+                running != null && running.getTables().storesErrors());
     }
 
     /** Stops the reported checkpoint cut from advancing while a sibling copies this replica. */

@@ -226,9 +226,14 @@ public final class IndexTables {
         tables.forEach(VersionedTable::releaseLargeBuffers);
     }
 
+    /** Unlike {@link #mayHaveErrors}, this turns false without a new cut, once the last error has been vacuumed. */
+    public boolean storesErrors() {
+        return rangeErrors.getEntryCount() + partitionErrors.getEntryCount() > 0;
+    }
+
     /** Makes {@code cut} readable. All its changes have been applied. */
     public void publish(long cut) {
-        mayHaveErrors = rangeErrors.getEntryCount() + partitionErrors.getEntryCount() > 0;
+        mayHaveErrors = storesErrors();
         publishedCut = cut;
         publicationListeners.forEach(Runnable::run);
     }

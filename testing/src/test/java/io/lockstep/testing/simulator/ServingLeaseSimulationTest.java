@@ -1,0 +1,155 @@
+package io.lockstep.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.controller.feed.FeedMessage;
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.Role;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** When nodes 3 to 5, which have all roles except the controller's, may answer, and what a schema change waits for. */
+class ServingLeaseSimulationTest extends ScriptedSimulationBase {
+    private static final List<Integer> CONTROLLER_IDS = List.of(0, 1, 2);
+    private static final String READ = "SELECT cents FROM price_list";
+    private static final String REFUSAL = "ERROR 57P03";
+
+    private ScriptedSession session;
+
+    @BeforeEach
+    void createView() {
+        startCluster(
+                6,
+                new ClusterSettings(2, 3, 1, 3, 1, 2, 300),
+                id -> CONTROLLER_IDS.contains(id)
+                        ? List.of(Role.CONTROLLER, Role.GATEWAY)
+                        : List.of(Role.SHARD, Role.PROJECTOR, Role.VIEW, Role.GATEWAY));
+        session = openSession(3);
+        session.execute(
+                "CREATE TABLE prices (id int PRIMARY KEY, cents int)",
+                "INSERT INTO prices VALUES (1, 100)",
+                "CREATE MATERIALIZED VIEW price_list AS SELECT id, cents FROM prices");
+    }
+
+    @Test
+    void cutOffNodeRefusesLoginsAndWhateverUsesItsSchema() {
+        isolateNode(3);
+        runForSeconds(5);
+
+        assertThat(openSession(3).query("SHOW lockstep.token")).isEqualTo(REFUSAL);
+        assertThat(List.of(
+                        READ,
+                        "SELECT * FROM newer_table",
+                        "SELECT count(*) FROM pg_class",
+                        "SELECT 'prices'::regclass",
+                        "SHOW is_superuser",
+                        "PREPARE page AS " + READ))
+                .allSatisfy(sql -> assertThat(session.query(sql)).as(sql).isEqualTo(REFUSAL));
+        assertThat(session.execute("SET lockstep.session = ''", "SELECT count(*) FROM lockstep.nodes"))
+                .isEqualTo("6");
+    }
+
+    @Test
+    void portalThatStartsBeforeItsExecuteNeedsALease() {
+        session.sendMessages(new FrontendMessages().addParse("page", READ).addSync());
+        assertThat(session.awaitResult()).isEmpty();
+        session.execute("BEGIN");
+        isolateNode(3);
+        runForSeconds(5);
+        session.sendMessages(new FrontendMessages().addBind("cursor", "page").addSync());
+
+        assertThat(session.awaitResult()).isEqualTo(REFUSAL);
+    }
+
+    @Test
+    void pinnedCutStaysReadable() {
+        session.execute("BEGIN READ ONLY", READ);
+        isolateNode(3);
+        runForSeconds(10);
+
+        assertThat(session.execute(READ)).isEqualTo("100");
+        session.execute("COMMIT");
+    }
+
+    @Test
+    void statementAndLoginWaitForTheNextLease() {
+        isolateNode(3);
+        runForSeconds(10);
+        ScriptedSession newSession = openSession(3);
+        newSession.sendQuery(READ);
+        session.sendQuery(READ);
+        runForSeconds(2);
+        simulation.network().heal();
+
+        assertThat(List.of(session.awaitResult(), newSession.awaitResult())).containsOnly("100");
+    }
+
+    @Test
+    void majorityOfShardNodesServesWithoutTheController() {
+        CONTROLLER_IDS.forEach(id -> simulation.node(id).kill());
+        simulation.node(5).kill();
+        session.execute("SET lockstep.wait_timeout = '1ms'");
+        for (int i = 0; i < 200; i++) {
+            simulation.runFor(Duration.ofMillis(100));
+            assertThat(session.execute(READ)).isEqualTo("100");
+        }
+
+        assertThat(openSession(4).execute("UPDATE prices SET cents = 200 WHERE id = 1 RETURNING cents"))
+                .isEqualTo("200");
+    }
+
+    @Test
+    void nodeThatMissedTheLastCutsOfTheControllerGetsThemFromAPeer() {
+        simulation.network().partition(CONTROLLER_IDS, List.of(3));
+        openSession(4).execute("UPDATE prices SET cents = 200 WHERE id = 1", READ);
+        CONTROLLER_IDS.forEach(id -> simulation.node(id).kill());
+        runForSeconds(10);
+
+        assertThat(session.execute(READ)).isEqualTo("200");
+    }
+
+    @Test
+    void changeWaitsForACutOffMajorityOfShardNodesEvenIfNewOnesJoin() {
+        List<Integer> newIds = List.of(6, 7, 8);
+        simulation.network().partition(List.of(3, 4), List.of(0, 1, 2, 5, 6, 7, 8));
+        for (int nodeId : newIds) {
+            cluster.addEmptyNode(nodeId);
+            cluster.startNode(nodeId);
+        }
+        runForSeconds(10);
+        ScriptedSession admin = openSession(0);
+        admin.sendQuery("DROP MATERIALIZED VIEW price_list");
+        runForSeconds(8);
+        assertThat(admin.hasResponse()).isFalse();
+        assertThat(session.execute(READ)).isEqualTo("100");
+
+        simulation.network().heal();
+        assertThat(admin.awaitResult()).isEmpty();
+        assertThat(session.query(READ)).isEqualTo("ERROR 42P01");
+    }
+
+    @Test
+    void changeWaitsForTheLeaseOfANodeThatIsDown() {
+        // Node 3 keeps its lease until just before it is marked as down, and receives no metadata.
+        simulation.network().setInterceptor((sender, destination, message) -> {
+            boolean isFeed = message instanceof FeedMessage.Heartbeat || message instanceof FeedMessage.Update;
+            return isFeed && (sender.nodeId() == 3 || destination.nodeId() == 3) ? null : message;
+        });
+        runForSeconds(2);
+        openSession(4).execute("DROP MATERIALIZED VIEW price_list");
+
+        assertThat(session.query(READ)).isEqualTo(REFUSAL);
+    }
+
+    @Test
+    void changeDoesNotWaitForANodeThatHasLongBeenDown() {
+        simulation.node(5).kill();
+        runForSeconds(10);
+        long startNanos = simulation.nowNanos();
+        session.execute("DROP MATERIALIZED VIEW price_list");
+
+        assertThat(Duration.ofNanos(simulation.nowNanos() - startNanos)).isLessThan(Duration.ofSeconds(1));
+    }
+}
