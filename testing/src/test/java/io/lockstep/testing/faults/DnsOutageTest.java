@@ -10,22 +10,17 @@ import io.lockstep.runtime.system.SystemDisk;
 import io.lockstep.runtime.system.SystemRuntime;
 import io.lockstep.runtime.system.peer.ClusterSecret;
 import io.lockstep.runtime.system.peer.PeerSettings;
-import io.lockstep.testing.KnownBug;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 class DnsOutageTest {
     /** A node of 24 event loops has this many links to each peer, and each link makes its own lookup. */
     private static final int LINK_COUNT = 48;
-
-    @RegisterExtension
-    final KnownBug knownBug = new KnownBug();
 
     @Test
     void pendingLookupsDoNotBlockDiskWork(@TempDir Path directory) throws Exception {
@@ -54,7 +49,6 @@ class DnsOutageTest {
             UnresponsiveDns.TIMEOUT.countDown();
             assertThat(diskWork.await(2, TimeUnit.MINUTES)).isTrue();
 
-            knownBug.expectFailure("but was false");
             assertThat(isFinished).isTrue();
         }
     }

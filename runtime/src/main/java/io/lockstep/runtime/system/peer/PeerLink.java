@@ -163,10 +163,10 @@ final class PeerLink {
             if (peerAddress == null) {
                 delayDialing();
             } else {
-                loop.runBlocking(
-                        () -> PeerNetwork.resolveAddress(peerAddress),
-                        resolved -> connect(resolved, peerAddress),
-                        _ -> delayDialing());
+                var _ = network.getResolver()
+                        .resolveAddress(peerAddress)
+                        .whenComplete((resolved, failure) -> loop.execute(
+                                failure == null ? () -> connect(resolved, peerAddress) : this::delayDialing));
             }
         }
     }

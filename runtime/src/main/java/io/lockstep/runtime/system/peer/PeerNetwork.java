@@ -1,6 +1,5 @@
 package io.lockstep.runtime.system.peer;
 
-import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.RateLimiter;
 import io.lockstep.runtime.AbstractNetwork;
 import io.lockstep.runtime.Address;
@@ -17,9 +16,7 @@ import io.netty.handler.ssl.SslHandler;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +43,7 @@ public final class PeerNetwork extends AbstractNetwork {
     private final Executor handshakeExecutor;
     private final Metrics metrics;
     private final LargeArrays largeArrays;
+    private final AddressResolver resolver = new AddressResolver();
     private final Map<Integer, String> peerAddresses = new ConcurrentHashMap<>();
     private final Map<Channel, AdmittedPeer> admittedPeers = new ConcurrentHashMap<>();
     private final AtomicBoolean isAdmissionCheckScheduled = new AtomicBoolean();
@@ -147,10 +145,8 @@ public final class PeerNetwork extends AbstractNetwork {
         }
     }
 
-    /** Blocks on name resolution. */
-    static InetSocketAddress resolveAddress(String address) throws UnknownHostException {
-        HostAndPort parsed = HostAndPort.fromString(address);
-        return new InetSocketAddress(InetAddress.getAllByName(parsed.getHost())[0], parsed.getPort());
+    AddressResolver getResolver() {
+        return resolver;
     }
 
     void deliver(Address sender, Address destination, Message message) {
