@@ -68,6 +68,21 @@ class WriteAheadLogTest {
         cluster.waitUntilConverged();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1000, 2047})
+    void unreadableBlockIsQuarantinedAndRepairedFromPeers(int offset) {
+        RaftCluster cluster = RaftCluster.startCluster(3, 1);
+        cluster.commitEntries(0, 40);
+        SimulatedDisk disk = cluster.simulation.node(0).disk();
+        disk.setUnreadableOffset(FIRST_SEGMENT, offset);
+        cluster.restartNode(0);
+        assertThat(disk.list("wal")).contains("0000000001.damaged", "0000000001.quarantined");
+        cluster.waitUntilConverged();
+        cluster.restartNode(0);
+        cluster.waitUntilConverged();
+        assertThat(disk.list("wal")).doesNotContain("0000000002.damaged");
+    }
+
     @Test
     void everyCorruptByteBeforeTheLastFrameIsDetected() {
         for (int offset = 0; offset < 2048; offset += 7) {

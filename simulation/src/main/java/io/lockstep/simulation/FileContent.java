@@ -16,6 +16,7 @@ final class FileContent {
     private byte[] durable;
     private int size;
     private int durableSize;
+    long unreadableOffset = -1;
 
     FileContent(byte[] bytes) {
         cached = bytes.clone();

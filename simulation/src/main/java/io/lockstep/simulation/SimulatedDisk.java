@@ -109,6 +109,11 @@ public final class SimulatedDisk implements Disk {
         requireNonNull(files.get(path), path).invertByte(Math.toIntExact(offset));
     }
 
+    /** Makes every read of {@code path} fail that includes {@code offset}. */
+    public void setUnreadableOffset(String path, long offset) {
+        requireNonNull(files.get(path), path).unreadableOffset = offset;
+    }
+
     /** Inverts one byte of a random file under {@code directory}, unless that file is empty. */
     public void corruptRandomByte(String directory) {
         List<FileContent> candidates = List.copyOf(
@@ -185,6 +190,9 @@ public final class SimulatedDisk implements Disk {
         public void read(long position, ByteBuffer destination) throws IOException {
             if (position + destination.remaining() > size()) {
                 throw new EOFException(destination.remaining() + " bytes at " + position + " exceed size " + size());
+            }
+            if (content.unreadableOffset >= position && content.unreadableOffset < position + destination.remaining()) {
+                throw new InjectedIoException("Input/output error in read");
             }
             content.read(Math.toIntExact(position), destination);
         }
