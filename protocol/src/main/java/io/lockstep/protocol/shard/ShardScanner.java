@@ -19,8 +19,10 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -31,7 +33,9 @@ import java.util.function.Consumer;
 public final class ShardScanner {
     public static final int DEFAULT_PAGE_BYTES = 256 << 10;
 
-    private static final long ATTEMPT_TIMEOUT_NANOS = SECONDS.toNanos(2);
+    /** The next replica is asked after this long, doubled with each round. A late response still counts. */
+    private static final long FAILOVER_DELAY_NANOS = SECONDS.toNanos(2);
+
     private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
     private static final long UNAVAILABLE_AFTER_NANOS = SECONDS.toNanos(20);
 
@@ -62,7 +66,7 @@ public final class ShardScanner {
     Cancellable fetchPage(ScanRequest request, Consumer<ScanPage> onPage, Consumer<ScanFailure> onError) {
         PageFetch fetch = new PageFetch(request, onPage, onError);
         fetch.send();
-        return () -> fetch.attempt.cancel();
+        return fetch::cancel;
     }
 
     /** Keeps {@code cut} scannable on every replica until cancelled. Without it a busy shard keeps a cut for seconds. */
@@ -107,7 +111,9 @@ public final class ShardScanner {
         private final Consumer<ScanFailure> onError;
         private final long startNanos = loop.nowNanos();
         private final Set<Integer> expiredNodeIds = new HashSet<>();
-        private Cancellable attempt = Cancellable.NONE;
+        private final List<Cancellable> calls = new ArrayList<>(1);
+        private Cancellable timer = Cancellable.NONE;
+        private int timeoutCount;
         private int nodeId;
 
         PageFetch(ScanRequest request, Consumer<ScanPage> onPage, Consumer<ScanFailure> onError) {
@@ -119,31 +125,52 @@ public final class ShardScanner {
         }
 
         void send() {
-            attempt = rpc.call(
-                    ReplicaLocator.getAddress(cluster, request.shardId(), nodeId),
+            int replicaId = nodeId;
+            int callIndex = calls.size();
+            calls.add(rpc.call(
+                    ReplicaLocator.getAddress(cluster, request.shardId(), replicaId),
                     request,
-                    ATTEMPT_TIMEOUT_NANOS,
-                    this::onResponse,
-                    this::failOver);
+                    UNAVAILABLE_AFTER_NANOS,
+                    response -> onResponse(callIndex, replicaId, response),
+                    () -> {}));
+            int replicaCount = Math.max(
+                    1, ReplicaLocator.listReplicas(cluster, request.shardId()).size());
+            long remainingNanos = Math.max(0, startNanos + UNAVAILABLE_AFTER_NANOS - loop.nowNanos());
+            long delayNanos = FAILOVER_DELAY_NANOS << (timeoutCount / replicaCount);
+            timer = loop.schedule(Math.min(delayNanos, remainingNanos + FAILOVER_DELAY_NANOS), () -> {
+                timeoutCount++;
+                failOver();
+            });
         }
 
-        private void onResponse(Message response) {
+        void cancel() {
+            timer.cancel();
+            calls.forEach(Cancellable::cancel);
+        }
+
+        private void onResponse(int callIndex, int replicaId, Message response) {
             if (response instanceof ScanPage page) {
-                preferredNodeIds.put(request.shardId(), nodeId);
+                cancel();
+                preferredNodeIds.put(request.shardId(), replicaId);
                 onPage.accept(page);
                 return;
             }
             if (response instanceof ScanFailure failure) {
+                cancel();
                 onError.accept(failure);
                 return;
             }
             if (((ScanRefusal) response).expired()) {
-                expiredNodeIds.add(nodeId);
+                expiredNodeIds.add(replicaId);
             }
-            failOver();
+            if (callIndex == calls.size() - 1 && replicaId == nodeId) {
+                timer.cancel();
+                failOver();
+            }
         }
 
         private void fail(SqlError error) {
+            cancel();
             onError.accept(new ScanFailure(error));
         }
 
@@ -161,7 +188,7 @@ public final class ShardScanner {
                         "shard " + shardId + " has no reachable replica at index " + request.index()));
             } else {
                 nodeId = ReplicaLocator.chooseNextReplica(cluster, shardId, nodeId);
-                attempt = loop.schedule(RETRY_DELAY_NANOS, this::send);
+                timer = loop.schedule(RETRY_DELAY_NANOS, this::send);
             }
         }
     }
