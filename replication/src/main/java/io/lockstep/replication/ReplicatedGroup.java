@@ -108,9 +108,13 @@ public interface ReplicatedGroup {
 
     /**
      * Hands leadership to the voter {@code nodeId}, after {@link StateMachine#prepareLeadershipTransfer}. Returns false
-     * unless this replica leads, no transfer is running, the state machine allows one, and that voter is responsive and has caught up.
+     * unless this replica leads, no transfer is running, the state machine allows one, and that voter is responsive, has
+     * caught up, and has no slow or full disk that is worse than this replica's.
      */
     boolean transferLeadership(int nodeId);
+
+    /** Returns whether this replica leads, and no majority of the voters has free disk space beyond the reserve. */
+    boolean isQuorumDiskFull();
 
     /** Returns whether the restart rule is satisfied and the replica has applied what a leader reported committed. */
     boolean isCaughtUp();

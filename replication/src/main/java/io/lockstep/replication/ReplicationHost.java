@@ -60,8 +60,11 @@ public interface ReplicationHost {
     /** Returns the restarting peers that, since the last call, have queried {@code groupId} while it was not added here. */
     List<Integer> pollUnansweredQueries(int groupId);
 
-    /** Returns false while the disk lags or is almost full. Refuse client writes then; {@code propose} never does. */
+    /** Returns false while the disk lags or has no space even for deletions. Refuse client writes then; {@code propose} never does. */
     boolean hasWriteCapacity();
+
+    /** Returns whether only the reserved disk space is free. Refuse the client writes that add data then. */
+    boolean isDiskAlmostFull();
 
     /** Sets the policy that spaces the rounds. The initial one is that of a single node. */
     void setPacingPolicy(PacingPolicy policy);

@@ -40,8 +40,8 @@ class RaftFaultSimulationTest {
                 // Two delayed first requests: one of an older transfer, then a duplicate of this transfer's.
                 return new RaftBatch(
                         List.of(
-                                new SnapshotRequest(0, request.transferId() - 1, 0, LogPosition.ZERO),
-                                new SnapshotRequest(0, request.transferId(), 0, LogPosition.ZERO)),
+                                new SnapshotRequest(0, request.transferId() - 1, 0, LogPosition.ZERO, 1),
+                                new SnapshotRequest(0, request.transferId(), 0, LogPosition.ZERO, 1)),
                         0,
                         batch.tokensByGroupId());
             }

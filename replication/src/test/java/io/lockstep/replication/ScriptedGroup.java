@@ -278,6 +278,11 @@ final class ScriptedGroup {
         }
 
         @Override
+        public void onHandoverRequired(int successorId) {
+            onSuccessorChosen(successorId);
+        }
+
+        @Override
         public void onSnapshotRequired(int sourceId) {
             throw new AssertionError("no script discards entries");
         }

@@ -31,6 +31,7 @@ import io.lockstep.shard.leader.LeaderMemory;
 import io.lockstep.shard.leader.LeaderServices;
 import io.lockstep.shard.scan.UndoBudget;
 import io.lockstep.shard.state.ShardStore;
+import io.lockstep.shard.state.SpaceReclaimer;
 import io.lockstep.shard.state.StateWriter;
 import io.lockstep.shard.stream.StreamOutbox;
 import io.lockstep.storage.StateStoreFactory;
@@ -53,6 +54,7 @@ public final class ShardHost implements AutoCloseable {
     private final StatusReporter reporter;
     private final ShardReplica.Context context;
     private final KeepaliveSender keepalives;
+    private final SpaceReclaimer spaceReclaimer;
     private final Int2ObjectMap<ShardReplica> replicas = new Int2ObjectOpenHashMap<>();
     private final List<ShardReplica> advancedReplicas = new ArrayList<>();
     private boolean corruptStoresDeleted;
@@ -98,6 +100,7 @@ public final class ShardHost implements AutoCloseable {
                 new UndoBudget(memoryBytes / 4),
                 this::schedulePublish);
         this.keepalives = new KeepaliveSender(endpoint);
+        this.spaceReclaimer = new SpaceReclaimer(loop, store, writer);
         loop.execute(this::start);
     }
 
@@ -205,6 +208,9 @@ public final class ShardHost implements AutoCloseable {
         replicas.values().forEach(replica -> replica.onTick(context.cluster().metadata()));
 
         keepalives.onTick(context.cluster().metadata());
+        if (replication.isDiskAlmostFull()) {
+            spaceReclaimer.reclaimSpace();
+        }
         if (!corruptStoresDeleted && replicas.values().stream().allMatch(ShardReplica::isCaughtUp)) {
             corruptStoresDeleted = true;
             context.store().deleteCorruptGenerations(loop);

@@ -3,6 +3,7 @@ package io.lockstep.shard;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.StatusReporter;
@@ -45,6 +46,9 @@ final class ShardReplica implements StateMachine {
 
     private static final int MAX_LEADER_SUBSCRIBERS = 256;
 
+    /** Five minutes, after which open transactions no longer keep the leadership on a node that is being drained. */
+    private static final int MAX_DRAIN_DELAY_TICKS = 600;
+
     /** What the replicas of a lane share. */
     record Context(
             int nodeId,
@@ -73,6 +77,7 @@ final class ShardReplica implements StateMachine {
     private boolean publishScheduled;
     private long cleanedCatalogVersion;
     private boolean cleanupScheduled;
+    private long drainTicks;
 
     ShardReplica(Context context, ReplicationHost replication, GroupPlacement placement) {
         EventLoop loop = context.endpoint().loop();
@@ -186,7 +191,7 @@ final class ShardReplica implements StateMachine {
 
     @Override
     public boolean allowsLeadershipTransfer() {
-        return leader == null || leader.canDrainTransactions();
+        return leader == null || drainTicks > MAX_DRAIN_DELAY_TICKS || leader.canDrainTransactions();
     }
 
     @Override
@@ -234,6 +239,8 @@ final class ShardReplica implements StateMachine {
         if (leader != null) {
             leader.onTick();
         }
+        ClusterNode node = metadata.nodes().get(context.nodeId());
+        drainTicks = node != null && node.draining() ? drainTicks + 1 : 0;
         scheduleCleanup(metadata.catalog());
         appliedIndexByTick.addLast(state.appliedPosition().index());
         if (appliedIndexByTick.size() > RETAINED_TICK_COUNT) {

@@ -43,6 +43,7 @@ final class RocksStateStore implements StateStore {
     private final Path directory;
     private final RocksDB database;
     private final RocksIngestion ingestion;
+    private final RocksSpaceReclaimer spaceReclaimer;
     /** The length of the key prefixes in the filters, or 0. */
     private final int prefixBytes;
 
@@ -65,6 +66,7 @@ final class RocksStateStore implements StateStore {
         this.directory = directory;
         this.database = database;
         this.ingestion = new RocksIngestion(database, options, directory);
+        this.spaceReclaimer = new RocksSpaceReclaimer(database, writeOptions, directory);
         // The keys of a sorted batch are then inserted without a skip list search from the top.
         hintedWriteOptions.setMemtableInsertHintPerBatch(true);
     }
@@ -166,6 +168,18 @@ final class RocksStateStore implements StateStore {
     @Override
     public void reclaimSpace(byte[] from, byte[] to) {
         runNative(() -> database.compactRange(from, to));
+    }
+
+    @Override
+    public void reclaimSpaceOnFullDisk() {
+        try {
+            runNative(spaceReclaimer::reclaimSpace);
+        } catch (StorageException e) {
+            if (e.isCorruption()) {
+                throw e;
+            }
+            LOG.warn("State store {} cannot reclaim disk space: {}", name, e.getMessage());
+        }
     }
 
     @Override

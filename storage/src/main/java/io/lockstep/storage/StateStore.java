@@ -42,6 +42,12 @@ public interface StateStore extends StateReader, AutoCloseable {
     /** Frees the disk space of the deleted keys in {@code [from, to)} now. Blocks, possibly for a whole compaction. */
     default void reclaimSpace(byte[] from, byte[] to) {}
 
+    /**
+     * Frees as much of the space of deleted keys as is possible without exhausting the disk, unless a snapshot is open.
+     * Blocks. No modification may run concurrently.
+     */
+    default void reclaimSpaceOnFullDisk() {}
+
     @Override
     void close();
 

@@ -75,6 +75,30 @@ class RocksStateStoreTest {
     }
 
     @Test
+    void reclaimsDeletedKeysOnceNoSnapshotReadsThem() throws IOException {
+        byte[] value = new byte[100_000];
+        new Random(1).nextBytes(value);
+        try (RocksStateStoreFactory factory = new RocksStateStoreFactory(directory, 16 << 20);
+                StateStore store = factory.open("example")) {
+            store.ingest(output -> IntStream.range(0, 100)
+                    .forEach(key -> output.write(new ByteSlice().wrap(createKey(key)), new ByteSlice().wrap(value))));
+            try (StateSnapshot snapshot = store.openSnapshot()) {
+                store.ingest(output -> IntStream.range(1, 100)
+                        .forEach(key -> output.write(new ByteSlice().wrap(createKey(key)), null)));
+                store.reclaimSpaceOnFullDisk();
+                assertThat(scanKeys(snapshot, 0, 100, false)).hasSize(100);
+            }
+            store.reclaimSpaceOnFullDisk();
+
+            assertThat(scanKeys(store, 0, 100, false)).containsExactly(0);
+            assertThat(MoreFiles.listFiles(directory.resolve("example")).stream()
+                            .mapToLong(path -> path.toFile().length())
+                            .sum())
+                    .isLessThan(10L * value.length);
+        }
+    }
+
+    @Test
     void appliesBatchesInOrderAndKeepsThemAfterFlush() {
         try (RocksStateStoreFactory factory = new RocksStateStoreFactory(directory, 16 << 20)) {
             try (StateStore store = factory.open("example")) {

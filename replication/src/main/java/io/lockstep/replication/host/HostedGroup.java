@@ -17,6 +17,7 @@ import io.lockstep.replication.raft.Leader;
 import io.lockstep.replication.raft.RaftMessage;
 import io.lockstep.replication.raft.RaftMessage.SnapshotChunk;
 import io.lockstep.replication.raft.RaftMessage.SnapshotRequest;
+import io.lockstep.replication.raft.RaftMessage.SnapshotStatus;
 import io.lockstep.replication.raft.RaftReplica;
 import io.lockstep.replication.raft.RecoveryRecord;
 import io.lockstep.replication.raft.ReplicaListener;
@@ -24,6 +25,7 @@ import io.lockstep.replication.raft.ReplicaState;
 import io.lockstep.replication.wal.GroupLog;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -140,6 +142,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         }
         switch (message) {
             case SnapshotRequest request -> snapshotSender.onRequest(senderId, request);
+            case SnapshotStatus status -> snapshotReceiver.onStatus(status);
             case SnapshotChunk chunk -> snapshotReceiver.onChunk(chunk);
             default -> replica.onMessage(senderId, senderTokens, message);
         }
@@ -308,13 +311,21 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     @Override
     public boolean transferLeadership(int nodeId) {
         Leader leader = replica.leader();
-        if (leader == null || preparingTransfer || !leader.canTransferTo(nodeId) || !isTransferAllowed()) {
+        return leader != null
+                && leader.canTransferTo(nodeId)
+                && !leader.hasWorseDisk(nodeId)
+                && tryStartTransfer(nodeId, this::isTransferAllowed);
+    }
+
+    private boolean tryStartTransfer(int nodeId, BooleanSupplier isAllowed) {
+        Leader leader = replica.leader();
+        if (leader == null || preparingTransfer || !leader.canTransferTo(nodeId) || !isAllowed.getAsBoolean()) {
             return false;
         }
         preparingTransfer = true;
         stateMachine.prepareLeadershipTransfer(() -> {
             preparingTransfer = false;
-            if (!closed && leader.equals(replica.leader()) && isTransferAllowed()) {
+            if (!closed && leader.equals(replica.leader()) && isAllowed.getAsBoolean()) {
                 leader.transferLeadership(nodeId);
                 markChanged();
             }
@@ -328,7 +339,18 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
 
     @Override
     public void onSuccessorChosen(int nodeId) {
-        transferLeadership(nodeId);
+        tryStartTransfer(nodeId, this::isTransferAllowed);
+    }
+
+    @Override
+    public void onHandoverRequired(int nodeId) {
+        tryStartTransfer(nodeId, () -> true);
+    }
+
+    @Override
+    public boolean isQuorumDiskFull() {
+        Leader leader = replica.leader();
+        return leader != null && leader.isQuorumDiskFull();
     }
 
     void resign() {

@@ -187,6 +187,11 @@ public final class RaftHost implements ReplicationHost {
     }
 
     @Override
+    public boolean isDiskAlmostFull() {
+        return wal.isDiskAlmostFull();
+    }
+
+    @Override
     public void finishRecovery() {
         recoveryFinished = true;
     }

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import io.lockstep.replication.LogPosition;
+import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.replication.SnapshotWriter;
 import io.lockstep.replication.StateMachine;
 import io.lockstep.replication.raft.RaftMessage.SnapshotChunk;
 import io.lockstep.replication.raft.RaftMessage.SnapshotRequest;
+import io.lockstep.replication.raft.RaftMessage.SnapshotStatus;
 import io.lockstep.replication.raft.RaftReplica;
 import io.lockstep.replication.raft.ReplicaState;
 import io.lockstep.replication.wal.GroupLog;
@@ -21,9 +23,17 @@ import org.slf4j.LoggerFactory;
  */
 final class SnapshotReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
-    private static final int RETRY_TICKS = 4;
+    private static final int POLL_TICKS = 4;
+
+    /** The polls during a write only keep the sender from closing the snapshot. */
+    private static final int POLL_TICKS_WHILE_WRITING = 20;
+
+    // These apply while another source is likely to do better.
     private static final int FIRST_CHUNK_TIMEOUT_TICKS = 20;
     private static final int CHUNK_TIMEOUT_TICKS = 50;
+
+    /** Long, because on a slow link the responses wait behind the chunks of all transfers. */
+    private static final int SILENCE_TIMEOUT_TICKS = 600;
 
     private final RaftHost host;
     private final ReplicaState state;
@@ -38,6 +48,11 @@ final class SnapshotReceiver {
     private long snapshotId;
     private int sourceId;
     private int silentTicks;
+    private int ticksSinceRequest;
+
+    /** Whether the source has led the group or has responded in this transfer, and so is known to have a replica. */
+    private boolean isSourceConfirmed;
+
     private boolean writing;
     private boolean closed;
 
@@ -60,18 +75,43 @@ final class SnapshotReceiver {
     void startTransfer(int nodeId) {
         if (request == null && nodeId != host.nodeId() && host.snapshotPermits().tryAcquire()) {
             sourceId = nodeId;
-            requestChunk(host.random().nextLong(), 0);
+            isSourceConfirmed = nodeId == replica.leaderId();
+            requestChunk(host.random().nextLong(), 0, 1);
         }
     }
 
     void tick() {
-        if (request == null || writing) {
+        if (request == null) {
             return;
         }
-        if (++silentTicks > (writer == null ? FIRST_CHUNK_TIMEOUT_TICKS : CHUNK_TIMEOUT_TICKS)) {
+        if (!writing && ++silentTicks > getTimeoutTicks()) {
             abortTransfer();
-        } else if (silentTicks % RETRY_TICKS == 0) {
+        } else if (++ticksSinceRequest % (writing ? POLL_TICKS_WHILE_WRITING : POLL_TICKS) == 0) {
             host.send(sourceId, state, request);
+        }
+    }
+
+    private int getTimeoutTicks() {
+        if (isSourceConfirmed && !hasOtherLeader()) {
+            return SILENCE_TIMEOUT_TICKS;
+        }
+        return writer == null ? FIRST_CHUNK_TIMEOUT_TICKS : CHUNK_TIMEOUT_TICKS;
+    }
+
+    private boolean hasOtherLeader() {
+        return replica.leaderId() != ReplicatedGroup.NO_LEADER && replica.leaderId() != sourceId;
+    }
+
+    void onStatus(SnapshotStatus status) {
+        if (request == null || writing || !request.equals(status.request())) {
+            return;
+        }
+        isSourceConfirmed = true;
+        switch (status.chunkState()) {
+            // A source whose disk has stalled reads forever, but loses its leadership.
+            case READING -> silentTicks = hasOtherLeader() ? silentTicks : 0;
+            case SENT -> requestChunk(request.transferId(), request.chunkIndex(), request.attempt() + 1);
+            case UNKNOWN_TRANSFER -> abortTransfer();
         }
     }
 
@@ -96,6 +136,7 @@ final class SnapshotReceiver {
             abortTransfer();
             return;
         }
+        isSourceConfirmed = true;
         writing = true;
         writer.writeChunk(chunk.bytes(), () -> onChunkWritten(chunk));
     }
@@ -124,7 +165,7 @@ final class SnapshotReceiver {
             requireNonNull(writer).finish(() -> onInstalled(chunk));
         } else {
             writing = false;
-            requestChunk(chunk.transferId(), chunk.chunkIndex() + 1);
+            requestChunk(chunk.transferId(), chunk.chunkIndex() + 1, 1);
         }
     }
 
@@ -136,9 +177,10 @@ final class SnapshotReceiver {
         }
     }
 
-    private void requestChunk(long transferId, long chunkIndex) {
+    private void requestChunk(long transferId, long chunkIndex, int attempt) {
         silentTicks = 0;
-        request = new SnapshotRequest(log.groupId(), transferId, chunkIndex, getMinimumPosition());
+        ticksSinceRequest = 0;
+        request = new SnapshotRequest(log.groupId(), transferId, chunkIndex, getMinimumPosition(), attempt);
         host.send(sourceId, state, request);
     }
 

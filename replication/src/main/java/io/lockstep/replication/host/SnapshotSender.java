@@ -3,8 +3,10 @@ package io.lockstep.replication.host;
 import io.lockstep.replication.Membership;
 import io.lockstep.replication.SnapshotReader;
 import io.lockstep.replication.StateMachine;
+import io.lockstep.replication.raft.RaftMessage.ChunkState;
 import io.lockstep.replication.raft.RaftMessage.SnapshotChunk;
 import io.lockstep.replication.raft.RaftMessage.SnapshotRequest;
+import io.lockstep.replication.raft.RaftMessage.SnapshotStatus;
 import io.lockstep.replication.raft.ReplicaState;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +34,11 @@ final class SnapshotSender {
         Transfer transfer = transfers.get(receiverId);
         if (transfer == null || transfer.transferId != request.transferId()) {
             state.markCommitted(request.minimumPosition());
-            if (request.chunkIndex() > 0
-                    || !applier.isStateUsable()
+            if (request.chunkIndex() > 0) {
+                sendStatus(receiverId, request, ChunkState.UNKNOWN_TRANSFER);
+                return;
+            }
+            if (!applier.isStateUsable()
                     || applier.appliedPosition().index()
                             < request.minimumPosition().index()) {
                 return;
@@ -59,6 +64,12 @@ final class SnapshotSender {
         List.copyOf(transfers.values()).forEach(Transfer::close);
     }
 
+    private void sendStatus(int receiverId, SnapshotRequest request, ChunkState chunkState) {
+        if (request.attempt() > 0) {
+            host.send(receiverId, state, new SnapshotStatus(request.groupId(), request, chunkState));
+        }
+    }
+
     private final class Transfer {
         private final int receiverId;
         private final long transferId;
@@ -66,6 +77,7 @@ final class SnapshotSender {
         private final SnapshotReader reader;
         private final Membership membership;
         private @Nullable SnapshotChunk sentChunk;
+        private int servedAttempt;
         private int idleTicks;
         private boolean reading;
         private boolean closed;
@@ -81,9 +93,14 @@ final class SnapshotSender {
             idleTicks = 0;
             long nextChunkIndex = sentChunk == null ? 0 : sentChunk.chunkIndex() + 1;
             if (sentChunk != null && request.chunkIndex() == sentChunk.chunkIndex()) {
-                host.send(receiverId, state, sentChunk);
-            } else if (!reading && request.chunkIndex() == nextChunkIndex) {
+                repeatChunkIfLost(request, sentChunk);
+            } else if (request.chunkIndex() > nextChunkIndex) {
+                sendStatus(receiverId, request, ChunkState.UNKNOWN_TRANSFER);
+            } else if (request.chunkIndex() == nextChunkIndex && reading) {
+                sendStatus(receiverId, request, ChunkState.READING);
+            } else if (request.chunkIndex() == nextChunkIndex) {
                 reading = true;
+                servedAttempt = request.attempt();
                 reader.readChunk((bytes, last) -> onChunkRead(new SnapshotChunk(
                         request.groupId(),
                         transferId,
@@ -93,6 +110,15 @@ final class SnapshotSender {
                         membership,
                         bytes,
                         last)));
+            }
+        }
+
+        private void repeatChunkIfLost(SnapshotRequest request, SnapshotChunk chunk) {
+            if (request.attempt() == 0 || request.attempt() > servedAttempt) {
+                servedAttempt = request.attempt();
+                host.send(receiverId, state, chunk);
+            } else {
+                sendStatus(receiverId, request, ChunkState.SENT);
             }
         }
 

@@ -116,7 +116,13 @@ final class Follower {
         state.send(
                 leaderId,
                 new AppendAccepted(
-                        state.groupId, state.term(), verifiedIndex, acknowledgedIndex, readRound, electable));
+                        state.groupId,
+                        state.term(),
+                        verifiedIndex,
+                        acknowledgedIndex,
+                        readRound,
+                        electable,
+                        state.diskHealth.getReportedHealth()));
     }
 
     private void rejectAppend(Append append) {

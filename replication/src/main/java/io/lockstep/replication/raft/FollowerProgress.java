@@ -9,6 +9,7 @@ import io.lockstep.replication.raft.RaftMessage.AppendAccepted;
 import io.lockstep.replication.raft.RaftMessage.AppendRejected;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ final class FollowerProgress {
     private long silentTicks;
     private long commitIndexAtLastTick;
     private long caughtUpIndex;
+    private DiskHealth diskHealth = DiskHealth.MODERATE;
     private boolean heartbeatDue = true;
     private boolean probing;
     private boolean reading;
@@ -82,6 +84,10 @@ final class FollowerProgress {
 
     long silentTicks() {
         return silentTicks;
+    }
+
+    DiskHealth getDiskHealth() {
+        return diskHealth;
     }
 
     boolean isResponsive() {
@@ -141,6 +147,7 @@ final class FollowerProgress {
                 accepted);
         silentTicks = 0;
         electable = accepted.electable();
+        diskHealth = Objects.requireNonNullElse(accepted.diskHealth(), DiskHealth.MODERATE);
         acknowledgedReadRound = Math.max(acknowledgedReadRound, accepted.readRound());
         matchIndex = Math.max(matchIndex, accepted.durableIndex());
         if (accepted.verifiedIndex() >= nextIndex - 1) {

@@ -2,6 +2,7 @@ package io.lockstep.replication.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.Membership;
@@ -16,9 +17,12 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The leader of one term: replication, commitment, ReadIndex rounds, membership changes and leadership transfer. */
 public final class Leader {
+    private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
     private final ReplicaState state;
     private final RaftLog log;
@@ -29,6 +33,7 @@ public final class Leader {
     private FollowerProgress[] allFollowers = {};
     private FollowerProgress[] votingFollowers = {};
     private boolean isVoter;
+    private boolean isQuorumDiskFull;
 
     private @Nullable FollowerProgress transferTarget;
     private int transferTicks;
@@ -37,6 +42,7 @@ public final class Leader {
     private boolean readRoundRequested;
     private long durableIndexAtLastTick;
     private int diskStallTicks;
+    private int ticksUntilDiskHandover;
 
     private record Barrier(long incarnation, LogPosition position) {}
 
@@ -88,8 +94,43 @@ public final class Leader {
 
     /** Returns a voter that could lead instead. Different groups prefer different voters. */
     public Optional<Integer> findSuccessor() {
-        List<Integer> candidates =
-                state.voters().stream().filter(this::isCaughtUpFollower).toList();
+        return chooseCandidate(
+                state.voters().stream().filter(this::isCaughtUpFollower).toList());
+    }
+
+    /** Returns a voter that should lead because this replica's disk is slow or full, and a majority's disks are not. */
+    private Optional<Integer> findHealthierSuccessor() {
+        DiskHealth ownHealth = state.diskHealth.getCurrentHealth();
+        if (!ownHealth.isWorseThan(DiskHealth.MODERATE)) {
+            return Optional.empty();
+        }
+        DiskHealth worstAccepted = ownHealth == DiskHealth.FULL ? DiskHealth.SLOW : DiskHealth.FAST;
+        List<Integer> candidates = state.voters().stream()
+                .filter(nodeId ->
+                        isCaughtUpFollower(nodeId) && !getDiskHealth(nodeId).isWorseThan(worstAccepted))
+                .toList();
+        // Otherwise the successor's commits would still wait for this disk.
+        return ReplicaState.isMajority(state.voters(), candidates::contains)
+                ? chooseCandidate(candidates)
+                : Optional.empty();
+    }
+
+    /** Returns whether the follower {@code nodeId} has, or recently had, a bad disk that is worse than this one. */
+    public boolean hasWorseDisk(int nodeId) {
+        return getDiskHealth(nodeId)
+                .isWorseThan(Comparators.max(DiskHealth.MODERATE, state.diskHealth.getReportedHealth()));
+    }
+
+    /** Returns whether every majority of the voters included a full disk at the last tick. */
+    public boolean isQuorumDiskFull() {
+        return isQuorumDiskFull;
+    }
+
+    private DiskHealth getDiskHealth(int followerId) {
+        return requireNonNull(followers.get(followerId)).getDiskHealth();
+    }
+
+    private Optional<Integer> chooseCandidate(List<Integer> candidates) {
         return candidates.isEmpty()
                 ? Optional.empty()
                 : Optional.of(candidates.get(Math.floorMod(state.groupId, candidates.size())));
@@ -163,12 +204,33 @@ public final class Leader {
             findSuccessor().ifPresent(state.listener::onSuccessorChosen);
         } else if (transferTarget == null) {
             changeMembership();
+            handOverIfDiskIsDegraded();
         } else if (++transferTicks > RaftTiming.TRANSFER_TICKS) {
             transferTarget.setTransferTarget(false);
             transferTarget = null;
             noOpIndex = appendNoOp(null).index();
         }
         followers.values().forEach(FollowerProgress::tick);
+        isQuorumDiskFull = computeQuorumValue(
+                        state.diskHealth.getCurrentHealth() == DiskHealth.FULL ? 0 : 1,
+                        follower -> follower.getDiskHealth() == DiskHealth.FULL ? 0 : 1)
+                == 0;
+    }
+
+    private void handOverIfDiskIsDegraded() {
+        if (ticksUntilDiskHandover > 0) {
+            ticksUntilDiskHandover--;
+            return;
+        }
+        findHealthierSuccessor().ifPresent(nodeId -> {
+            LOG.warn(
+                    "{} hands its leadership to node {}, because its disk is {}",
+                    state,
+                    nodeId,
+                    state.diskHealth.getCurrentHealth());
+            ticksUntilDiskHandover = RaftTiming.DISK_HANDOVER_RETRY_TICKS;
+            state.listener.onHandoverRequired(nodeId);
+        });
     }
 
     /** Raft thesis, section 6.2: a leader without a quorum steps down, so that its clients look for another. */

@@ -46,6 +46,8 @@ public interface RaftLog {
     /** Returns false while too many bytes wait for the disk. */
     boolean acceptsEntries();
 
+    DiskHealth getDiskHealth();
+
     /** Replaces all entries with a new base. */
     void reset(LogPosition base, Membership membership);
 

@@ -37,9 +37,16 @@ public sealed interface RaftMessage {
      * @param verifiedIndex the end of the prefix that is known to match the leader's log
      * @param durableIndex how much of that prefix is fsynced
      * @param electable whether the follower has recovered, has a usable state machine, and is not about to stop
+     * @param diskHealth null from a release that does not report it
      */
     record AppendAccepted(
-            int groupId, long term, long verifiedIndex, long durableIndex, long readRound, boolean electable)
+            int groupId,
+            long term,
+            long verifiedIndex,
+            long durableIndex,
+            long readRound,
+            boolean electable,
+            @Nullable DiskHealth diskHealth)
             implements TermMessage {}
 
     /** Reports a mismatch at {@code rejectedIndex}; the logs may match at {@code hintIndex}. */
@@ -98,9 +105,24 @@ public sealed interface RaftMessage {
             int groupId, LogPosition previous, boolean atLogStart, List<LogEntry> entries, LogPosition lastPosition)
             implements RaftMessage {}
 
-    /** Asks for one chunk of a snapshot that includes {@code minimumPosition}, which is committed. */
-    record SnapshotRequest(int groupId, long transferId, long chunkIndex, LogPosition minimumPosition)
+    /**
+     * Asks for one chunk of a snapshot that includes {@code minimumPosition}, which is committed.
+     *
+     * @param attempt starts at 1, and the chunk is sent once for each value. A release that sends 0 cannot decode
+     *     {@link SnapshotStatus}, and gets the chunk for each request.
+     */
+    record SnapshotRequest(int groupId, long transferId, long chunkIndex, LogPosition minimumPosition, int attempt)
             implements RaftMessage {}
+
+    /** Why a {@link SnapshotRequest} is not answered with its chunk. */
+    enum ChunkState {
+        READING,
+        /** The chunk precedes this message on the connection, so a receiver that lacks it has lost it. */
+        SENT,
+        UNKNOWN_TRANSFER
+    }
+
+    record SnapshotStatus(int groupId, SnapshotRequest request, ChunkState chunkState) implements RaftMessage {}
 
     /** {@code snapshotId} names the pinned state, because a delayed first request can pin a second one in a transfer. */
     record SnapshotChunk(

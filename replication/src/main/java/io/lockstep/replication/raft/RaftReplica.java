@@ -15,6 +15,7 @@ import io.lockstep.replication.raft.RaftMessage.RecoveryQuery;
 import io.lockstep.replication.raft.RaftMessage.RecoveryReply;
 import io.lockstep.replication.raft.RaftMessage.SnapshotChunk;
 import io.lockstep.replication.raft.RaftMessage.SnapshotRequest;
+import io.lockstep.replication.raft.RaftMessage.SnapshotStatus;
 import io.lockstep.replication.raft.RaftMessage.TermMessage;
 import io.lockstep.replication.raft.RaftMessage.TimeoutNow;
 import io.lockstep.replication.raft.RaftMessage.VoteRequest;
@@ -90,6 +91,7 @@ public final class RaftReplica {
         if (log.durableIndex() > 0) {
             state.setExpectsEmptyLog(false);
         }
+        state.diskHealth.tick(log.getDiskHealth(), state.listener.canApply());
         follower.tick();
         recovery.tick();
         copier.tick();
@@ -199,7 +201,7 @@ public final class RaftReplica {
             case RecoveryReply reply -> recovery.onReply(senderId, reply);
             case CopyRequest request -> copier.onRequest(senderId, request);
             case CopyResponse response -> copier.onResponse(senderId, response);
-            case SnapshotRequest _, SnapshotChunk _ ->
+            case SnapshotRequest _, SnapshotStatus _, SnapshotChunk _ ->
                 throw new IllegalArgumentException("the host transfers snapshots");
         }
     }

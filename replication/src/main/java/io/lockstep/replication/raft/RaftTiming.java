@@ -21,6 +21,9 @@ public final class RaftTiming {
 
     static final int TRANSFER_TICKS = 5;
 
+    /** The interval between the transfers that a leader with a bad disk attempts, each of which pauses its writes. */
+    static final int DISK_HANDOVER_RETRY_TICKS = 50;
+
     /** How long a restarted replica waits for its peers or for a leader before it takes the next step. */
     static final int RECOVERY_RETRY_TICKS = 3;
 

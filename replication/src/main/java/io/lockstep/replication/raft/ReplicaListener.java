@@ -16,6 +16,9 @@ public interface ReplicaListener {
     /** Signals that this leader is leaving, and that the voter {@code nodeId} can take over. Repeats every tick. */
     void onSuccessorChosen(int nodeId);
 
+    /** Signals that the voter {@code nodeId} must take over from this leader, even if that aborts work. */
+    void onHandoverRequired(int nodeId);
+
     /** Signals that {@code nodeId} has discarded entries that this replica lacks. */
     void onSnapshotRequired(int nodeId);
 

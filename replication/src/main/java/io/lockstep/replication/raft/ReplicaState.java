@@ -23,6 +23,7 @@ public final class ReplicaState {
     final int nodeId;
 
     final RaftLog log;
+    final DiskHealthTracker diskHealth = new DiskHealthTracker();
     final RandomGenerator random;
     final ReplicaListener listener;
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.replication.ReplicationOptions;
+import io.lockstep.replication.raft.DiskHealth;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.micrometer.core.instrument.Timer;
@@ -12,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,7 @@ final class FrameWriter {
     private final Timer syncTimer;
     private final NavigableMap<Integer, Integer> segmentSizes;
     private final LogTail tail;
+    private final SyncTimeMonitor syncTimes = new SyncTimeMonitor();
 
     private List<Runnable> openFrameListeners = new ArrayList<>();
     private List<Runnable> sealedFrameListeners = new ArrayList<>();
@@ -35,6 +38,7 @@ final class FrameWriter {
     private Runnable idleListener = this::flush;
     private long sequence;
     private boolean writing;
+    private boolean hasWriteFailed;
 
     private record SealedFrame(long location, int length, List<ByteBuffer> parts) {}
 
@@ -82,6 +86,10 @@ final class FrameWriter {
     /** Returns the size of each segment by id. The last one receives the open frame. */
     NavigableMap<Integer, Integer> segmentSizes() {
         return segmentSizes;
+    }
+
+    DiskHealth getDiskHealth() {
+        return hasWriteFailed ? DiskHealth.FULL : syncTimes.getHealth();
     }
 
     void setIdleListener(Runnable listener) {
@@ -134,10 +142,14 @@ final class FrameWriter {
     }
 
     private void writeFrame(SealedFrame frame) {
+        long startNanos = loop.nowNanos();
         loop.runBlocking(
-                () -> tryWriteAndSync(frame),
-                written -> {
-                    if (written) {
+                // The end is taken off the loop, so that a busy loop does not look like a slow disk.
+                () -> tryWriteAndSync(frame) ? OptionalLong.of(loop.nowNanos()) : OptionalLong.empty(),
+                endNanos -> {
+                    hasWriteFailed = endNanos.isEmpty();
+                    if (endNanos.isPresent()) {
+                        syncTimes.recordSync(endNanos.getAsLong() - startNanos, endNanos.getAsLong());
                         onFrameDurable();
                     } else {
                         loop.schedule(WRITE_RETRY_NANOS, () -> writeFrame(frame));

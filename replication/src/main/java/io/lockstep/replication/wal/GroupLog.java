@@ -6,6 +6,7 @@ import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.Membership;
+import io.lockstep.replication.raft.DiskHealth;
 import io.lockstep.replication.raft.HardState;
 import io.lockstep.replication.raft.RaftLog;
 import io.lockstep.runtime.memory.LargeArrays;
@@ -157,6 +158,11 @@ public final class GroupLog implements RaftLog {
     @Override
     public boolean acceptsEntries() {
         return wal.acceptsEntries();
+    }
+
+    @Override
+    public DiskHealth getDiskHealth() {
+        return wal.getDiskHealth();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.lockstep.replication.wal;
 
 import io.lockstep.replication.EntryView;
 import io.lockstep.replication.ReplicationOptions;
+import io.lockstep.replication.raft.DiskHealth;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.micrometer.core.instrument.Tags;
@@ -19,6 +20,9 @@ public final class WriteAheadLog {
     /** Kept free for elections, checkpoints and the records that let segments be deleted. */
     private static final long RESERVED_DISK_BYTES = 256 << 20;
 
+    /** Deletions may use the reserve down to this, because they are the way to free space. */
+    private static final long RESERVED_DISK_BYTES_FOR_DELETIONS = 64 << 20;
+
     private static final int DISK_SPACE_CHECK_TICKS = 10;
 
     private final NodeRuntime runtime;
@@ -33,7 +37,7 @@ public final class WriteAheadLog {
     private long appendedEntryCount;
     private long tickCount;
     private volatile long sizeBytes;
-    private boolean diskAlmostFull;
+    private long usableDiskBytes = Long.MAX_VALUE;
 
     private WriteAheadLog(NodeRuntime runtime, int lane, ReplicationOptions options) throws IOException {
         this.runtime = runtime;
@@ -80,7 +84,12 @@ public final class WriteAheadLog {
     }
 
     public boolean hasWriteCapacity() {
-        return !diskAlmostFull && writer.getOpenFrameBytes() < MAX_UNWRITTEN_BYTES_FOR_CLIENTS;
+        return usableDiskBytes >= RESERVED_DISK_BYTES_FOR_DELETIONS
+                && writer.getOpenFrameBytes() < MAX_UNWRITTEN_BYTES_FOR_CLIENTS;
+    }
+
+    public boolean isDiskAlmostFull() {
+        return usableDiskBytes < RESERVED_DISK_BYTES;
     }
 
     public long appendedEntryCount() {
@@ -113,11 +122,10 @@ public final class WriteAheadLog {
 
     public void tick() {
         if (tickCount++ % DISK_SPACE_CHECK_TICKS == 0) {
-            loop.runBlocking(
-                    runtime.disk()::usableBytes, bytes -> diskAlmostFull = bytes < RESERVED_DISK_BYTES, runtime::halt);
+            loop.runBlocking(runtime.disk()::usableBytes, bytes -> usableDiskBytes = bytes, runtime::halt);
         }
         evictPages();
-        collector.collectOldestSegment(diskAlmostFull);
+        collector.collectOldestSegment(isDiskAlmostFull());
         sizeBytes = writer.sumSegmentBytes();
     }
 
@@ -135,6 +143,10 @@ public final class WriteAheadLog {
 
     FrameWriter writer() {
         return writer;
+    }
+
+    DiskHealth getDiskHealth() {
+        return isDiskAlmostFull() ? DiskHealth.FULL : writer.getDiskHealth();
     }
 
     long damageId() {

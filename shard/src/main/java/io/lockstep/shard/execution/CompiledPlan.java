@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardPlan;
+import io.lockstep.sql.plan.WritePlan;
 
 /** A {@link ShardPlan} ready to run. {@link #run} may be called from any thread. */
 public final class CompiledPlan {
@@ -33,6 +34,10 @@ public final class CompiledPlan {
 
     public TableSet lockedTables() {
         return lockedTables;
+    }
+
+    public boolean mayAddData() {
+        return definition.write() instanceof WritePlan.Insert || definition.write() instanceof WritePlan.Update;
     }
 
     public PlanSchema schema() {

@@ -3,6 +3,7 @@ package io.lockstep.shard.leader;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.shard.ResponseSender;
 import io.lockstep.protocol.shard.ShardClient;
+import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
@@ -159,5 +160,11 @@ public final class LeaderServices {
                 && offLoopRequestCount < MAX_OFF_LOOP_REQUESTS
                 && (!request.takesLocks() || replication.hasWriteCapacity())
                 && !(request.isLarge() && writeSets.getReservedBytes() > getMaxWriteSetHeapBytes());
+    }
+
+    /** A leader with free space must not exhaust the reserve of the followers on which a later deletion depends. */
+    boolean isDiskAlmostFull(int shardId) {
+        ReplicatedGroup group = replication.findGroup(shardId);
+        return replication.isDiskAlmostFull() || (group != null && group.isQuorumDiskFull());
     }
 }

@@ -38,6 +38,8 @@ final class TransactionStep {
     private static final SqlError TOO_MANY_LOCK_WAITERS = new SqlError(
             SqlState.INSUFFICIENT_RESOURCES,
             "more than " + MAX_LOCK_WAITERS + " transactions wait for this shard key value");
+    private static final SqlError DISK_FULL = new SqlError(
+            SqlState.INSUFFICIENT_RESOURCES, "the shard's disk is full; free space with DELETE, TRUNCATE or DROP");
     private static final SqlError LOCK_TIMEOUT =
             new SqlError(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
 
@@ -151,7 +153,9 @@ final class TransactionStep {
                 plans,
                 transaction.writeSet,
                 context.services.loop.random().nextLong());
-        if (areValid(plans)) {
+        if (context.services.isDiskAlmostFull(context.shardId) && plans.stream().anyMatch(CompiledPlan::mayAddData)) {
+            finish(execution, DISK_FULL);
+        } else if (areValid(plans)) {
             execution.setMemoryAllowance(
                     Math.min(
                             context.services.getMaxWriteSetHeapBytes(),

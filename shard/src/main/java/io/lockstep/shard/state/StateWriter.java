@@ -161,7 +161,7 @@ public final class StateWriter {
         }
     }
 
-    private void writeDirtyShards() {
+    void writeDirtyShards() {
         if (writeTimer != null) {
             writeTimer.cancel();
             writeTimer = null;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.shard.ScanPage;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.replication.host.RaftBatch;
 import io.lockstep.replication.raft.RaftMessage;
@@ -33,7 +34,6 @@ class DegradedNodeSimulationTest extends ScriptedSimulationBase {
         runForSeconds(60);
         String result = session.query("INSERT INTO items VALUES (" + session.findKeyOfShard(0) + ", 1) RETURNING i");
 
-        knownBug.expectFailure("ERROR 53000");
         assertThat(result).isEqualTo("1");
     }
 
@@ -47,7 +47,6 @@ class DegradedNodeSimulationTest extends ScriptedSimulationBase {
         writeToShardZero(session, Duration.ofMinutes(1));
         int leaderId = session.queryInt(SELECT_LEADER);
 
-        knownBug.expectFailure("not to be equal to");
         assertThat(leaderId).isNotEqualTo(slowNodeId);
     }
 
@@ -60,8 +59,77 @@ class DegradedNodeSimulationTest extends ScriptedSimulationBase {
         assertThat(session.query("INSERT INTO items VALUES (1, 2)")).startsWith("ERROR 53");
         String result = session.query("DELETE FROM items WHERE k = 1 RETURNING i");
 
-        knownBug.expectFailure("ERROR 53000");
         assertThat(result).isEqualTo("1");
+    }
+
+    @Test
+    void transactionThatStartsWithADeleteCannotInsertIntoTheReserve() {
+        ScriptedSession session = startCluster();
+        session.execute(CREATE_TABLE, "INSERT INTO items VALUES (1, 1)");
+        cluster.nodeIds().forEach(nodeId -> simulation.node(nodeId).disk().setUsableBytes(200 << 20));
+        runForSeconds(10);
+        session.execute("BEGIN", "DELETE FROM items WHERE k = 1 RETURNING i");
+
+        assertThat(session.query("INSERT INTO items VALUES (1, 2) RETURNING i")).startsWith("ERROR 53000");
+        session.execute("ROLLBACK");
+        assertThat(session.query("SELECT i FROM items WHERE k = 1 FOR UPDATE")).isEqualTo("1");
+    }
+
+    @Test
+    void leaderWithFreeSpaceKeepsTheReserveOfAMajority() {
+        ScriptedSession session = startCluster();
+        session.execute(CREATE_TABLE);
+        runForSeconds(10);
+        int leaderId = session.queryInt(SELECT_LEADER);
+        int key = session.findKeyOfShard(0);
+        session.execute("INSERT INTO items VALUES (" + key + ", 1)");
+        cluster.nodeIds().stream()
+                .filter(nodeId -> nodeId != leaderId)
+                .forEach(nodeId -> simulation.node(nodeId).disk().setUsableBytes(200 << 20));
+        runForSeconds(10);
+
+        assertThat(session.query("INSERT INTO items VALUES (" + key + ", 2)")).startsWith("ERROR 53000");
+        assertThat(session.query("DELETE FROM items WHERE k = " + key + " RETURNING i"))
+                .isEqualTo("1");
+    }
+
+    @Test
+    void openTransactionDelaysADrainOnlyForAWhile() {
+        ScriptedSession session = startCluster(4);
+        session.execute(CREATE_TABLE);
+        runForSeconds(10);
+        int leaderId = session.queryInt(SELECT_LEADER);
+        ScriptedSession writer = openSession((leaderId + 1) % 4);
+        String insert = "INSERT INTO items VALUES (" + session.findKeyOfShard(0) + ", %d) RETURNING i";
+        writer.execute("BEGIN", insert.formatted(0));
+        session.execute("ALTER SYSTEM SET drain_node = " + leaderId);
+        for (int i = 1; i <= 56; i++) {
+            runForSeconds(5);
+            writer.execute(insert.formatted(i));
+        }
+        for (int i = 57; i <= 70; i++) {
+            runForSeconds(5);
+            writer.query(insert.formatted(i));
+        }
+
+        assertThat(session.execute("SELECT hosted_roles FROM lockstep.nodes WHERE node_id = " + leaderId))
+                .isEmpty();
+    }
+
+    @Test
+    void scanAcceptsAPageThatTakesSeconds() {
+        ScriptedSession session = startClusterWithGateway();
+        session.execute(CREATE_TABLE, "INSERT INTO items VALUES (1, 1)");
+        SimulatedNetwork network = simulation.network();
+        network.setInterceptor((sender, destination, message) -> {
+            if (!message.toString().contains(ScanPage.class.getSimpleName())) {
+                return message;
+            }
+            simulation.schedule(Duration.ofSeconds(5).toNanos(), () -> network.deliver(sender, destination, message));
+            return null;
+        });
+
+        assertThat(session.query("SELECT count(*) FROM items")).isEqualTo("1");
     }
 
     @Test
@@ -75,7 +143,6 @@ class DegradedNodeSimulationTest extends ScriptedSimulationBase {
         writeToShardZero(session, Duration.ofMinutes(3));
         String hostedRoles = session.execute("SELECT hosted_roles FROM lockstep.nodes WHERE node_id = " + slowNodeId);
 
-        knownBug.expectFailure("shard");
         assertThat(hostedRoles).isEmpty();
     }
 
@@ -90,7 +157,6 @@ class DegradedNodeSimulationTest extends ScriptedSimulationBase {
         cluster.startNode(2);
         boolean isCaughtUp = simulation.tryRunUntil(() -> cluster.isCaughtUp(2), Duration.ofSeconds(90));
 
-        knownBug.expectFailure("but was false");
         assertThat(isCaughtUp).isTrue();
     }
 

@@ -1,0 +1,15 @@
+package io.lockstep.replication.raft;
+
+/** How well a replica's storage can serve a leader, from best to worst. See journal/degraded-disk-leader.md. */
+public enum DiskHealth {
+    FAST,
+    /** The gap between the thresholds keeps replicas with similar disks from exchanging the leadership. */
+    MODERATE,
+    SLOW,
+    /** Has no more than the reserved space, or cannot be written. */
+    FULL;
+
+    boolean isWorseThan(DiskHealth other) {
+        return compareTo(other) > 0;
+    }
+}
