@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.Relations;
 import io.lockstep.testing.process.TestCluster;
@@ -23,13 +24,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ReleasedDataIT {
     private static final Path RELEASES = Commands.PROJECT_ROOT.resolve("testing/src/test/resources/releases");
     private static final String RELEASE_WITH_DEFINITIONS = "0.3.0-from-0.2.0";
+    private static final String VERSION_1_RELEASE = "feature-version-1";
     private static final List<String> RELATIONS = List.of("authors", "books", "author_totals", "catalogue", "dearest");
 
     @TempDir
     Path directory;
 
     static List<String> listReleases() {
-        return List.of("0.3.0-from-0.1.0", RELEASE_WITH_DEFINITIONS, "0.3.0");
+        return List.of("0.3.0-from-0.1.0", RELEASE_WITH_DEFINITIONS, "0.3.0", VERSION_1_RELEASE);
     }
 
     @ParameterizedTest
@@ -46,6 +48,13 @@ class ReleasedDataIT {
             assertContents(cluster, release);
             // A replica that cannot read its checkpoint deletes these files, and recomputes the same rows.
             blockFiles.forEach(file -> assertThat(file).exists());
+            cluster.execute("ALTER SYSTEM SET feature_version = " + FeatureVersion.LATEST);
+            if (release.equals(VERSION_1_RELEASE)) {
+                String token =
+                        Files.readString(cluster.directory().resolve("token")).strip();
+                cluster.execute("SET lockstep.session = '" + token + "'", "TABLE catalogue");
+            }
+            assertViewsAreCorrected(cluster, release);
         }
     }
 
@@ -61,6 +70,7 @@ class ReleasedDataIT {
                             directory.resolve("backup").toString())
                     .requireSuccess();
             assertContents(cluster, release);
+            assertViewsAreCorrected(cluster, release);
         }
     }
 
@@ -130,6 +140,21 @@ class ReleasedDataIT {
                             .isNotEmpty()
                             .isEqualTo(Relations.copySortedRows(reference, relation));
                 }
+            }
+        }
+        // A view of version-1.sql cannot be read before feature version 2.
+        if (!release.equals(VERSION_1_RELEASE)) {
+            Commands.runLockstep("verify", "--url", cluster.getUrl(0)).requireSuccess();
+        }
+    }
+
+    /** Checks the views of version-1.sql, and verifies all views under the latest feature version. */
+    private static void assertViewsAreCorrected(TestCluster cluster, String release) throws Exception {
+        if (release.equals(VERSION_1_RELEASE)) {
+            try (Connection connection = cluster.connect(0)) {
+                assertThat(Relations.copySortedRows(connection, "agreements")).containsExactly("1\tt");
+                assertThat(Relations.copySortedRows(connection, "shares")).containsExactly("1\t\\N");
+                assertThat(Relations.copySortedRows(connection, "answered_ids")).containsExactly("1");
             }
         }
         Commands.runLockstep("verify", "--url", cluster.getUrl(0)).requireSuccess();
