@@ -16,6 +16,7 @@ import io.lockstep.sql.executor.ExecutionResources;
 import io.lockstep.sql.executor.QueryExecution;
 import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.executor.TieBreaking;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.function.PortableContext;
@@ -171,7 +172,8 @@ final class ReferenceWorker {
                 TuningConfig.DEFAULT,
                 context.getExecutor(job.isBackground()),
                 job.isBackground() ? BACKGROUND_SLICE_WORK_UNITS : DETAILED_SLICE_WORK_UNITS);
-        RowSource rows = new QueryExecution(fragment, EvaluationContext.EMPTY, createScans(), resources);
+        RowSource rows = new QueryExecution(
+                fragment, EvaluationContext.EMPTY, createScans(), resources, TieBreaking.ENCODING_ORDER);
         return job.isExclusive() ? rows : WideRows.refuseIn(rows);
     }
 

@@ -21,12 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class Accumulators {
     private Accumulators() {}
 
-    static Accumulator create(AggregateFunction function, SqlType resultType) {
+    static Accumulator create(AggregateFunction function, SqlType resultType, TieBreaking tieBreaking) {
         return switch (function) {
             case COUNT -> new Count();
             case SUM, AVG -> new Sum(function == AggregateFunction.AVG, resultType.kind());
-            case MIN, BOOL_AND -> new Extreme(ComparisonOperator.LESS);
-            case MAX, BOOL_OR -> new Extreme(ComparisonOperator.GREATER);
+            case MIN, BOOL_AND -> new Extreme(ComparisonOperator.LESS, tieBreaking);
+            case MAX, BOOL_OR -> new Extreme(ComparisonOperator.GREATER, tieBreaking);
             case STRING_AGG -> new Concatenation();
             case ARRAY_AGG, JSONB_AGG -> new ElementList(function == AggregateFunction.JSONB_AGG);
         };
@@ -49,17 +49,19 @@ final class Accumulators {
 
     private static final class Extreme implements Accumulator {
         private final ComparisonOperator replacementCondition;
+        private final TieBreaking tieBreaking;
         private @Nullable Object extreme;
         private long maxValueBytes;
 
-        Extreme(ComparisonOperator replacementCondition) {
+        Extreme(ComparisonOperator replacementCondition, TieBreaking tieBreaking) {
+            this.tieBreaking = tieBreaking;
             this.replacementCondition = replacementCondition;
         }
 
         @Override
         public long addArguments(Object[] row, int column) {
             if (row[column] != null
-                    && (extreme == null || replacementCondition.matches(Values.compare(row[column], extreme)))) {
+                    && (extreme == null || replacementCondition.matches(compareValues(row[column], extreme)))) {
                 extreme = row[column];
                 if (!ValueCosts.isSmall(extreme)) {
                     long previousBytes = maxValueBytes;
@@ -73,6 +75,11 @@ final class Accumulators {
         @Override
         public @Nullable Object getResult() {
             return extreme;
+        }
+
+        private int compareValues(Object left, Object right) {
+            int order = Values.compare(left, right);
+            return order != 0 ? order : tieBreaking.compareEqualValues(left, right);
         }
     }
 

@@ -42,7 +42,7 @@ final class AggregateOperator implements Operator {
                         i, new SortedArguments(task, definition.slots().get(i)));
             }
         }
-        this.groups = new GroupTable(definition);
+        this.groups = new GroupTable(definition, task.tieBreaking());
     }
 
     @Override

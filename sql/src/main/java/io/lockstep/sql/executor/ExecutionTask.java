@@ -28,6 +28,7 @@ final class ExecutionTask {
 
     private final EvaluationContext context;
     private final ExecutionResources resources;
+    private final TieBreaking tieBreaking;
     private final Runnable onResume;
     private final SpillFile spillFile;
     private WorkMeter meter = WorkMeter.getCurrent();
@@ -41,7 +42,8 @@ final class ExecutionTask {
 
     private @Nullable SqlError failure;
 
-    ExecutionTask(EvaluationContext context, ExecutionResources resources, Runnable onResume) {
+    ExecutionTask(EvaluationContext context, ExecutionResources resources, TieBreaking tieBreaking, Runnable onResume) {
+        this.tieBreaking = tieBreaking;
         this.context = context;
         this.resources = resources;
         this.onResume = onResume;
@@ -50,6 +52,10 @@ final class ExecutionTask {
 
     EvaluationContext context() {
         return context;
+    }
+
+    TieBreaking tieBreaking() {
+        return tieBreaking;
     }
 
     TuningConfig tuning() {

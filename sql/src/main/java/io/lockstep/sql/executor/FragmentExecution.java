@@ -194,7 +194,7 @@ public final class FragmentExecution {
             var definition = AggregateDefinition.of(
                     new Plan.Aggregate(Plans.SINGLE_ROW, reduction.keys(), reduction.aggregates()));
             inputs = ExpressionCompiler.compileAll(definition.inputs());
-            groups = new GroupTable(definition);
+            groups = new GroupTable(definition, TieBreaking.INPUT_ORDER);
         }
 
         @Override

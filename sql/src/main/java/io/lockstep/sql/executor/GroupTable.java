@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The groups of a hash aggregation, in the order of their first rows. Without keys there is always one. */
 final class GroupTable {
     private final int keyCount;
+    private final TieBreaking tieBreaking;
     private final AggregateDefinition.Slot[] slots;
     private final ByteWriter keyBuffer = new ByteWriter();
     private Long2ObjectOpenHashMap<Group> groupsByInteger = new Long2ObjectOpenHashMap<>();
@@ -29,7 +30,8 @@ final class GroupTable {
         }
     }
 
-    GroupTable(AggregateDefinition definition) {
+    GroupTable(AggregateDefinition definition, TieBreaking tieBreaking) {
+        this.tieBreaking = tieBreaking;
         keyCount = definition.keyCount();
         slots = definition.slots().toArray(AggregateDefinition.Slot[]::new);
         if (keyCount == 0) {
@@ -64,7 +66,7 @@ final class GroupTable {
         Accumulator[] accumulators = new Accumulator[slots.length];
         for (int i = 0; i < slots.length; i++) {
             accumulators[i] = Accumulators.create(
-                    slots[i].call().function(), slots[i].call().type());
+                    slots[i].call().function(), slots[i].call().type(), tieBreaking);
         }
         Group group = new Group(groups.size(), Arrays.copyOf(row, keyCount), accumulators);
         groups.add(group);
@@ -78,6 +80,9 @@ final class GroupTable {
 
     /** Adds {@code row} to the aggregates that accept any order, and returns by how many bytes their state grew. */
     long accumulateUnordered(Group group, Object[] row) {
+        if (tieBreaking.compareEqualRows(row, group.keyValues(), keyCount) < 0) {
+            System.arraycopy(row, 0, group.keyValues(), 0, keyCount);
+        }
         long addedBytes = 0;
         for (int i = 0; i < slots.length; i++) {
             if (slots[i].order().isEmpty() && slots[i].acceptsRow(row)) {

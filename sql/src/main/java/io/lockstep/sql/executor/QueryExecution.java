@@ -43,11 +43,21 @@ public final class QueryExecution implements RowSource {
     private record PageRequest(Consumer<RowPage> onPage, Consumer<SqlError> onError) {}
 
     public QueryExecution(Plan plan, EvaluationContext context, ScanProvider scans, ExecutionResources resources) {
+        this(plan, context, scans, resources, TieBreaking.INPUT_ORDER);
+    }
+
+    /** {@code tieBreaking} does not apply to the partial aggregates that {@code scans} compute. */
+    public QueryExecution(
+            Plan plan,
+            EvaluationContext context,
+            ScanProvider scans,
+            ExecutionResources resources,
+            TieBreaking tieBreaking) {
         this.plan = plan;
         this.loop = resources.loop();
         this.isCostly = context.isCostly();
         this.sliceExecutor = resources.sliceExecutor();
-        this.task = new ExecutionTask(context, resources, this::scheduleSlice);
+        this.task = new ExecutionTask(context, resources, tieBreaking, this::scheduleSlice);
         this.operators = new OperatorFactory(task, scans);
     }
 

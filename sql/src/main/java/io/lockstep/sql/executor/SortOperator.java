@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class SortOperator implements Operator {
     private final Operator input;
     private final List<SortKey> keys;
+    private final TieBreaking tieBreaking;
     private final ExternalSorter sorter;
     private final ByteWriter keyBuffer = new ByteWriter();
     private boolean isInputConsumed;
@@ -16,6 +17,7 @@ final class SortOperator implements Operator {
     SortOperator(ExecutionTask task, Operator input, List<SortKey> keys, long rowLimit) {
         this.input = input;
         this.keys = keys;
+        this.tieBreaking = task.tieBreaking();
         this.sorter = new ExternalSorter(task, rowLimit);
     }
 
@@ -29,6 +31,7 @@ final class SortOperator implements Operator {
             } else {
                 keyBuffer.reset();
                 Rows.writeSortKey(keyBuffer, row, keys);
+                tieBreaking.writeTieBreaker(keyBuffer, row, 0, row.length);
                 sorter.addRow(Rows.takeBytes(keyBuffer), row);
             }
         }

@@ -7,12 +7,14 @@ import org.jspecify.annotations.Nullable;
 /** Delivers the arguments of an aggregate with ORDER BY or DISTINCT through an external sort, for all groups at once. */
 final class SortedArguments {
     private final AggregateDefinition.Slot slot;
+    private final TieBreaking tieBreaking;
     private final ExternalSorter sorter;
     private final ByteWriter keyBuffer = new ByteWriter();
     private byte[] previousKey = {};
 
     SortedArguments(ExecutionTask task, AggregateDefinition.Slot slot) {
         this.slot = slot;
+        this.tieBreaking = task.tieBreaking();
         this.sorter = new ExternalSorter(task, Long.MAX_VALUE);
     }
 
@@ -24,6 +26,7 @@ final class SortedArguments {
         keyBuffer.reset();
         keyBuffer.writeInt(groupIndex);
         Rows.writeSortKey(keyBuffer, row, slot.order());
+        tieBreaking.writeTieBreaker(keyBuffer, row, slot.firstColumn(), slot.endColumn());
         Object[] entry = Arrays.copyOfRange(row, slot.firstColumn() - 1, slot.endColumn());
         entry[0] = (long) groupIndex;
         sorter.addRow(Rows.takeBytes(keyBuffer), entry);
