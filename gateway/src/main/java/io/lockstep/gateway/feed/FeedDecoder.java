@@ -35,6 +35,7 @@ final class FeedDecoder {
 
     FeedDecoder(DataflowDefinition definition, boolean includesSnapshot) {
         IndexLayout layout = definition.planLayout();
+        // The controller of an earlier release starts the feed of a table with its dropped columns.
         List<Integer> visibleColumns =
                 definition.plan() instanceof Plan.TableScan scan && scan.table().id() == definition.relationId()
                         ? scan.table().getVisibleColumns()

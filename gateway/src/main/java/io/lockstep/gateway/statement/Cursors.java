@@ -115,10 +115,13 @@ final class Cursors {
                     .awaitRelease(conflict)
                     .thenCompose(_ -> LoopFuture.failedFuture(new SqlException(ShardResult.STALE_PLAN)));
         }
-        return session.token().awaitCoverage(session.settings().readsLatest()).thenCompose(_ -> {
-            ChangeFeed feed = new ChangeFeed(session, catalog, command);
-            return copyOut(session, portal, command.options(), feed.getColumns(), feed);
-        });
+        return session.token()
+                .awaitCoverage(session.settings().readsLatest())
+                .thenCompose(_ -> session.token().confirmSchema(catalog.version()))
+                .thenCompose(_ -> {
+                    ChangeFeed feed = new ChangeFeed(session, catalog, command);
+                    return copyOut(session, portal, command.options(), feed.getColumns(), feed);
+                });
     }
 
     static LoopFuture<Void> copyOut(

@@ -53,8 +53,9 @@ public record DataflowSpec(
         return create(catalog, getRelationId(catalog, indexId), indexId, index == null ? IMPLICIT_KEYS : index.keys());
     }
 
+    /** Nothing stores the rows of a feed, so they need no index key, whose length is limited. */
     public static DataflowSpec createChangeFeed(Catalog catalog, int relationId) {
-        return create(catalog, relationId, DataflowDefinition.CHANGE_FEED_INDEX_ID, IMPLICIT_KEYS);
+        return create(catalog, relationId, DataflowDefinition.CHANGE_FEED_INDEX_ID, List.of());
     }
 
     private static DataflowSpec create(Catalog catalog, int relationId, int indexId, List<SortKey> keys) {
@@ -62,8 +63,16 @@ public record DataflowSpec(
         int compilerVersion = DataflowDefinition.selectCompilerVersion(catalog.featureVersion());
         if (view == null) {
             Table table = catalog.getTable(relationId);
-            return new DataflowSpec(
-                    relationId, table.name(), indexId, Plans.scanTable(table), keys, true, compilerVersion);
+            Plan plan = Plans.scanTable(table);
+            if (indexId == DataflowDefinition.CHANGE_FEED_INDEX_ID) {
+                // Older rows keep the values of dropped columns, which would count as changes.
+                plan = new Plan.Project(
+                        plan,
+                        table.getVisibleColumns().stream()
+                                .map(Plans.getColumnReferences(plan)::get)
+                                .toList());
+            }
+            return new DataflowSpec(relationId, table.name(), indexId, plan, keys, true, compilerVersion);
         }
         boolean flat = view.isFlat() || indexId == DataflowDefinition.CHANGE_FEED_INDEX_ID;
         return new DataflowSpec(
