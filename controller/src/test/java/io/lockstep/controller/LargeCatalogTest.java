@@ -61,6 +61,28 @@ class LargeCatalogTest {
     }
 
     @Test
+    void longRebuildsDoNotDelayARepair() {
+        createViews();
+        List<Dataflow> originals = cluster.listDataflows(Dataflow.State.ACTIVE);
+        Dataflow failed = originals.getLast();
+        cluster.isScanning =
+                dataflow -> dataflow.state() == Dataflow.State.BUILDING && dataflow.indexId() != failed.indexId();
+        for (Dataflow refreshed : originals.subList(0, 10)) {
+            var _ = cluster.startCall(
+                    0,
+                    client ->
+                            client.rebuild(refreshed.definition().relationId()).effectiveCut());
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(cluster.listDataflows(Dataflow.State.BUILDING)).hasSize(8);
+
+        cluster.hasFailed = dataflow -> dataflow.id() == failed.id();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.listDataflows(Dataflow.State.ACTIVE)).noneMatch(cluster.hasFailed);
+    }
+
+    @Test
     void largeBuildScansAFewDataflowsAtATimeAndActivatesAllAtOneCutAfterAFailover() {
         Set<Long> originalIds = createViews();
         cluster.isScanning = dataflow -> !originalIds.contains(dataflow.id());

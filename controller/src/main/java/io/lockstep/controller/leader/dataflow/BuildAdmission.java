@@ -2,6 +2,7 @@ package io.lockstep.controller.leader.dataflow;
 
 import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.state.LedgerRecord.Build;
+import io.lockstep.protocol.cluster.Dataflow;
 
 /**
  * Limits the dataflows that run their initial scans at the same time, each of which needs buffers and a snapshot of every
@@ -11,6 +12,9 @@ final class BuildAdmission {
     private static final int MAX_SCANNING_DATAFLOWS = 8;
     /** Neither one large build nor the automatic rebuilds may make all other schema changes wait. */
     private static final int MAX_SHARE = MAX_SCANNING_DATAFLOWS / 2;
+
+    /** Other builds can take any time, and an index is unreadable until its repair has finished. */
+    private static final int RESERVED_REPAIR_COUNT = 2;
 
     private final Draft draft;
     private final DataflowHealth health;
@@ -27,14 +31,25 @@ final class BuildAdmission {
                 .filter(other -> !other.key().equals(build.key()))
                 .mapToInt(this::countScanningDataflows)
                 .sum();
-        return Math.max(0, Math.min(MAX_SHARE, MAX_SCANNING_DATAFLOWS - otherCount) - ownCount);
+        int totalLimit = MAX_SCANNING_DATAFLOWS + (isRepair(build) ? RESERVED_REPAIR_COUNT : 0);
+        return Math.max(0, Math.min(MAX_SHARE, totalLimit - otherCount) - ownCount);
     }
 
     boolean admitsAutomaticRebuild() {
-        return draft.ledger().list(Build.class).stream()
-                        .filter(build -> build.change() == null)
-                        .count()
-                < MAX_SHARE;
+        return draft.ledger().list(Build.class).stream().filter(this::isRepair).count() < MAX_SHARE;
+    }
+
+    /** Returns whether {@code build} only rebuilds, and one of its indexes has no dataflow that keeps up. */
+    private boolean isRepair(Build build) {
+        return build.change() == null && !build.rebuiltIndexIds().stream().allMatch(this::hasHealthyDataflow);
+    }
+
+    private boolean hasHealthyDataflow(int indexId) {
+        int relationId = DataflowSpec.getRelationId(draft.metadata().catalog(), indexId);
+        return draft.metadata().dataflows().listByRelation(relationId).stream()
+                .filter(dataflow -> dataflow.indexId() == indexId && dataflow.state() == Dataflow.State.ACTIVE)
+                .anyMatch(dataflow ->
+                        health.assessAll(dataflow).stream().allMatch(partition -> partition.caughtUpCount() > 0));
     }
 
     private int countScanningDataflows(Build build) {
