@@ -46,7 +46,7 @@ final class ReplicaCheck {
     private @Nullable RowDigests digests;
     private @Nullable SqlError error;
     private Cancellable digestStep = Cancellable.NONE;
-    private boolean isStorageDamaged;
+    private @Nullable String storageDifference;
     private List<Integer> differingBuckets = List.of();
 
     ReplicaCheck(AuditContext context, DataflowDefinition definition, ReplicaId replica, long cut) {
@@ -70,7 +70,7 @@ final class ReplicaCheck {
     }
 
     boolean needsRepair() {
-        return hasDifferingRows() || isStorageDamaged;
+        return hasDifferingRows() || storageDifference != null;
     }
 
     void fetchDigests(int bucketCount, AuditMode mode, Runnable onDone) {
@@ -138,8 +138,8 @@ final class ReplicaCheck {
                 .verifyStorage(
                         replica,
                         mode.isBackground() ? BACKGROUND_STORAGE_PAUSE_NANOS : 0,
-                        isEqual -> {
-                            isStorageDamaged = !isEqual;
+                        found -> {
+                            storageDifference = found.orElse(null);
                             onDone.run();
                         },
                         createErrorHandler(onDone));
@@ -194,8 +194,8 @@ final class ReplicaCheck {
         if (error != null) {
             findings.addFinding(0, subject + "not fully compared: " + error.message());
         }
-        if (isStorageDamaged) {
-            findings.addFinding(1, subject + "the rows on disk differ from those in memory");
+        if (storageDifference != null) {
+            findings.addFinding(1, subject + storageDifference);
         }
         int unsampledBucketCount = differingBuckets.size() - (isSampleComplete ? sampledBuckets.cardinality() : 0);
         if (unsampledBucketCount > 0) {

@@ -36,7 +36,8 @@ final class RowDifference {
         String describe(List<SqlType> types, List<SortKey> keys) {
             return "key " + formatColumns(types, Lists.transform(keys, SortKey::column))
                     + (surplus < 0 ? ": missing row " : ": unexpected row ")
-                    + formatColumns(types, Plans.getOrdinals(types.size()));
+                    + formatColumns(types, Plans.getOrdinals(types.size()))
+                    + (row.length > types.size() ? " under a wrong index key" : "");
         }
 
         private String formatColumns(List<SqlType> types, List<Integer> columns) {

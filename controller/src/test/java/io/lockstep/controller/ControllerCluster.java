@@ -353,7 +353,8 @@ final class ControllerCluster {
                                 0,
                                 failure,
                                 role == Role.VIEW ? advanceReadCost(nodeId, dataflow, partition) : 0,
-                                /* hasRowErrors= */ false));
+                                /* hasRowErrors= */ false,
+                                ReplicaProgress.NO_PIN));
                     }
                 }
             }

@@ -19,6 +19,7 @@ import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.storage.StateStoreFactory;
+import io.lockstep.storage.StorageException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -50,7 +51,7 @@ public final class ProjectorHost {
         ShardInputs.deleteSpillFiles(runtime.disk());
         loop = runtime.loop(Service.PROJECTOR.lane());
         store = new ProjectorStore(stores);
-        checkpointServer = new CheckpointServer(loop, store, this::hasCheckpoint);
+        checkpointServer = new CheckpointServer(loop, store, this::hasCheckpoint, this::onTransferFailure);
         int[] lanes = selectWorkerLanes(runtime.loopCount(), memory.maxWorkerCount());
         int workerCount = lanes.length;
         var cacheBudget = new CacheBudget(memory.stateBytes() * 3 / 4, workerCount);
@@ -120,6 +121,13 @@ public final class ProjectorHost {
         } catch (RuntimeException e) {
             LOG.warn("Cannot read the checkpoint of {}", StageId.fromPrefix(prefix), e);
             return false;
+        }
+    }
+
+    /** A transfer also fails if the store has been replaced since it began. */
+    private void onTransferFailure(Exception cause) {
+        if (cause instanceof StorageException failure && failure.isCorruption()) {
+            onStoreFailure(cause);
         }
     }
 

@@ -98,7 +98,8 @@ final class ProjectorReplica {
                 totalRowCount,
                 failure,
                 /* readCost= */ 0,
-                /* hasRowErrors= */ false);
+                /* hasRowErrors= */ false,
+                ReplicaProgress.NO_PIN);
     }
 
     private long toReportedCut(long cut) {

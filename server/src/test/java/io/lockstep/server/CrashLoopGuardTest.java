@@ -118,7 +118,8 @@ class CrashLoopGuardTest {
                         0,
                         null,
                         0,
-                        /* hasRowErrors= */ false))
+                        /* hasRowErrors= */ false,
+                        ReplicaProgress.NO_PIN))
                 .toList();
     }
 

@@ -81,8 +81,10 @@ final class ViewWriter {
         history = new CutHistory(cluster.latestCut().number());
         var rpc = RpcEndpoint.bind(runtime.network(), Service.VIEW.addressOn(runtime.nodeId()), this::onRequest);
         var subscriber = new StreamSubscriber(runtime.network(), Service.VIEW.lane(), cluster);
-        checkpointServer =
-                new CheckpointServer(loop, fetch -> findTransferSource(fetch).flatMap(ViewReplica::prepareTransfer));
+        checkpointServer = new CheckpointServer(
+                loop,
+                fetch -> findTransferSource(fetch).flatMap(ViewReplica::prepareTransfer),
+                (fetch, cause) -> findTransferSource(fetch).ifPresent(replica -> replica.onCorruption(cause)));
         replicaSet = new ReplicaSet(
                 loop,
                 new ReplicaContext(
@@ -131,7 +133,8 @@ final class ViewWriter {
                             0,
                             replica.failure(),
                             replica.readCost(),
-                            replica.hasRowErrors());
+                            replica.hasRowErrors(),
+                            replica.oldestPinnedCut());
                 })
                 .toList();
     }

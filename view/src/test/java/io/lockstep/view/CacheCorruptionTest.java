@@ -14,6 +14,7 @@ import io.lockstep.storage.KeyCodec;
 import io.lockstep.view.read.CacheEditor;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -34,18 +35,32 @@ class CacheCorruptionTest {
 
     @ParameterizedTest
     @EnumSource
-    void servesNoCorruptValueAfterAudit(Cache cache) {
-        ReadRequest request = createRequest(cache);
-        byte[] expectedRows = fillAndCorruptCache(cache, request);
+    void auditReportsCorruptValue(Cache cache) {
+        fillAndCorruptCache(cache, createRequest(cache));
+
+        assertThat(verifyStorage()).isEqualTo(Optional.of("a cached value differs from its rows"));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void auditAcceptsCachedValuesDuringWrites(Cache cache) {
+        for (int i = 0; i < 20; i++) {
+            readRows(createRequest(cache));
+            views.writeFor(Duration.ofMillis(200));
+            readRows(createRequest(cache));
+            views.writeFor(Duration.ofMillis(10L * i));
+
+            assertThat(verifyStorage()).isEqualTo(Optional.empty());
+        }
+    }
+
+    private Object verifyStorage() {
         var audit = new ViewAuditClient(views.simulation.node(GATEWAY_NODE_ID).process(), 0);
 
-        Object outcome = views.call(
+        return views.call(
                 GATEWAY_NODE_ID,
                 (_, onResult) -> audit.verifyStorage(
                         new ReplicaId(ViewModel.DATAFLOW_ID, 0, 0), 0, onResult::accept, onResult::accept));
-
-        assertThat(outcome).isEqualTo(true);
-        assertThat(readRows(request)).isEqualTo(expectedRows);
     }
 
     @ParameterizedTest

@@ -153,6 +153,30 @@ class ViewRecoveryTest {
     }
 
     @Test
+    void reportsACheckpointThatASiblingCannotCopy() throws IOException {
+        var views = new SimulatedViews(1, SMALL_MEMORY_BYTES);
+        views.writeFor(Duration.ofSeconds(3));
+        views.simulation.runFor(Duration.ofSeconds(3));
+        var source = views.simulation.node(1);
+        for (String name : source.disk().list(DIRECTORY)) {
+            if (name.startsWith("blocks-")) {
+                try (DiskFile file = source.disk().open(DIRECTORY + "/" + name)) {
+                    file.write(0, ByteBuffer.allocate((int) file.size() / 2));
+                }
+            }
+        }
+        var audit = new ViewAuditClient(views.simulation.node(GATEWAY_NODE_ID).process(), 0);
+
+        views.call(
+                GATEWAY_NODE_ID,
+                (_, onResult) -> audit.quarantine(REPLICA, () -> onResult.accept(true), ViewRecoveryTest::throwError));
+        views.simulation.runFor(Duration.ofSeconds(30));
+
+        // The controller rebuilds the view once all replicas report a failure.
+        assertThat(views.findProgress(1).orElseThrow().failure()).isNotNull();
+    }
+
+    @Test
     void replacesCorruptStoreWithoutFailingReads() throws IOException {
         var views = new SimulatedViews(1, SMALL_MEMORY_BYTES);
         views.writeFor(Duration.ofSeconds(3));
@@ -219,7 +243,8 @@ class ViewRecoveryTest {
         int columnCount = ViewModel.SHAPE.outputs().size();
         Supplier<Boolean> verifyStorage = () -> views.call(
                 GATEWAY_NODE_ID,
-                (_, onResult) -> audit.verifyStorage(REPLICA, 0, onResult, ViewRecoveryTest::throwError));
+                (_, onResult) -> audit.verifyStorage(
+                        REPLICA, 0, difference -> onResult.accept(difference.isEmpty()), ViewRecoveryTest::throwError));
 
         RowDigests actual = views.call(
                 GATEWAY_NODE_ID,
@@ -250,7 +275,8 @@ class ViewRecoveryTest {
         var audit = new ViewAuditClient(views.simulation.node(GATEWAY_NODE_ID).process(), 0);
         Supplier<Boolean> verifyStorage = () -> views.call(
                 GATEWAY_NODE_ID,
-                (_, onResult) -> audit.verifyStorage(REPLICA, 0, onResult, ViewRecoveryTest::throwError));
+                (_, onResult) -> audit.verifyStorage(
+                        REPLICA, 0, difference -> onResult.accept(difference.isEmpty()), ViewRecoveryTest::throwError));
 
         views.simulation.node(0).disk().corruptRandomByte(DIRECTORY + "/root");
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     report one, the controller rebuilds the dataflow under a new id. See {@link ReplicaFailures}.
  * @param readCost the work of all reads that a view replica has served since it started, in rows
  * @param hasRowErrors whether a view replica stores the error of an expression, with which reads fail
+ * @param oldestPinnedCut the oldest pinned cut that a view replica can serve, from the activation of its dataflow on, or {@link #NO_PIN}
  */
 public record ReplicaProgress(
         long dataflowId,
@@ -26,6 +27,10 @@ public record ReplicaProgress(
         long rowsTotal,
         @Nullable SqlError failure,
         long readCost,
-        boolean hasRowErrors) {
+        boolean hasRowErrors,
+        long oldestPinnedCut) {
     public static final long NO_CUT = -1;
+
+    /** Also what a release without {@code oldestPinnedCut} reports. */
+    public static final long NO_PIN = 0;
 }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -49,23 +50,29 @@ public final class CheckpointServer {
 
     private final EventLoop loop;
     private final Function<Fetch, Optional<CheckpointReader>> openReader;
+    private final BiConsumer<Fetch, Exception> onReadFailure;
     private final Map<Long, Transfer> transfers = new HashMap<>();
     private final Queue<Runnable> waitingReads = new ArrayDeque<>();
     private int runningReadCount;
 
-    /** Serves what {@code openReader} returns, without blocking, for the first request of a transfer. */
-    public CheckpointServer(EventLoop loop, Function<Fetch, Optional<CheckpointReader>> openReader) {
+    /** Serves what {@code openReader} returns, without blocking, for the first request of a transfer. {@code onReadFailure} must replace an unreadable checkpoint, or siblings would ask for it forever. */
+    public CheckpointServer(
+            EventLoop loop,
+            Function<Fetch, Optional<CheckpointReader>> openReader,
+            BiConsumer<Fetch, Exception> onReadFailure) {
+        this.onReadFailure = onReadFailure;
         this.loop = loop;
         this.openReader = openReader;
     }
 
     /** Serves the entries of {@code store} under the requested prefix. */
-    public CheckpointServer(EventLoop loop, StateStore store, Source source) {
+    public CheckpointServer(EventLoop loop, StateStore store, Source source, Consumer<Exception> onReadFailure) {
         this(
                 loop,
                 fetch -> source.canServe(fetch.prefix(), fetch.minimumCut())
                         ? Optional.of(CheckpointReader.ofPrefix(store, fetch.prefix()))
-                        : Optional.empty());
+                        : Optional.empty(),
+                (_, failure) -> onReadFailure.accept(failure));
     }
 
     public void onFetch(Fetch fetch, Consumer<Message> responder) {
@@ -93,6 +100,7 @@ public final class CheckpointServer {
         waitingReads.add(() -> loop.runBlocking(() -> readPage(transfer.reader, fetch), finish, failure -> {
             LOG.warn("Cannot read the checkpoint for transfer {}", fetch.transferId(), failure);
             finish.accept(new Refused());
+            onReadFailure.accept(fetch, failure);
         }));
         startNextRead();
     }

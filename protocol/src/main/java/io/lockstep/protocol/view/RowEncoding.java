@@ -13,6 +13,9 @@ public sealed interface RowEncoding {
     /** Like {@link StoredRows}, but only the rows that {@link RowDigests} assigns to one of {@code buckets}. */
     record BucketRows(int bucketCount, List<Integer> buckets) implements RowEncoding {}
 
-    /** The eight-byte {@link RowDigests#hashRow} of each row. */
+    /**
+     * The eight-byte {@link RowDigests#hashRow} of each row. Here and in {@link BucketRows}, a row whose stored index key
+     * differs from its columns has one extra field, so that it equals no expected row.
+     */
     record RowHashes() implements RowEncoding {}
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.runtime.Message;
 import io.lockstep.sql.SqlError;
+import org.jspecify.annotations.Nullable;
 
 /** The requests to the view role and their responses. */
 public sealed interface ViewMessage extends Message {
@@ -42,11 +43,14 @@ public sealed interface ViewMessage extends Message {
         public static final long LEASE_NANOS = SECONDS.toNanos(10);
     }
 
-    /** Compares a bounded number of cached blocks with their stored copies, from an opaque position that starts at 0. */
+    /** Verifies a bounded part of the stored blocks, the directory and the cached values, from an opaque position that starts at 0. */
     record VerifyStorage(ReplicaId replica, long position) implements ViewMessage {}
 
-    /** {@code nextPosition} is 0 after the last block. */
-    record StorageVerified(boolean isEqual, long nextPosition) implements ViewMessage {}
+    /** {@code nextPosition} is 0 after the last part. A release without {@code difference} finds only {@link #DISK_DIFFERS}. */
+    record StorageVerified(
+            boolean isEqual, long nextPosition, @Nullable String difference) implements ViewMessage {
+        public static final String DISK_DIFFERS = "the rows on disk differ from those in memory";
+    }
 
     /** Makes a replica stop serving, discard its state and copy a sibling. */
     record Quarantine(ReplicaId replica) implements ViewMessage {}

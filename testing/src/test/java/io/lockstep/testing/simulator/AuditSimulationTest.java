@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plants wrong rows in a simulated cluster, and checks that the audit names them, hides them and repairs them. */
 class AuditSimulationTest {
@@ -77,12 +78,17 @@ class AuditSimulationTest {
         assertFoundAndRepaired(fault, List.of("7,original"));
     }
 
-    @Test
-    void repairsDiskThatDiffersFromMemory() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairsDiskThatDiffersFromMemory(boolean isBlockChanged) throws IOException {
         executeSql("INSERT INTO rules VALUES (1, 1, '')");
         executeSql(INSERT_ITEM);
         forceViewCheckpoint();
         assertThat(StoredText.replaceInViewFiles(simulation.node(2).disk())).isTrue();
+        if (isBlockChanged) {
+            executeSql("UPDATE items SET label = 'changed' WHERE id = 100");
+            executeSql("INSERT INTO items VALUES (6, 0, 'neighbour')");
+        }
 
         assertThat(executeSql("SELECT lockstep.verify('labels')").getFirst()).contains("node 2", "on disk differ");
         assertRepaired(List.of("7,original"));

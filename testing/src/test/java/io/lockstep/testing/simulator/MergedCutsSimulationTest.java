@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.simulation.SimulatedNetwork;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlState;
 import io.lockstep.testing.simulator.SqlClient.Response;
@@ -62,6 +63,22 @@ class MergedCutsSimulationTest {
             }
         }
         assertThat(failureCount).isPositive();
+    }
+
+    @Test
+    void pinnedCutOutlivesTheHistoryRetention() {
+        execute(0, "ALTER SYSTEM SET history_retention_seconds = 5");
+        SqlClient reader = new SqlClient(cluster, 1);
+        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
+        simulation.runFor(Duration.ofSeconds(10));
+        Response first = cluster.executeAndWait(reader, Duration.ofMinutes(1), "BEGIN READ ONLY", READ_VIEW);
+        assertThat(parseNumbers(first)).hasSize(1);
+
+        simulation.network().setInterceptor(new FrameThrottle(simulation, NANOS_PER_CHANGE));
+        simulation.runFor(Duration.ofSeconds(100));
+
+        assertThat(parseNumbers(cluster.executeAndWait(reader, Duration.ofMinutes(1), READ_VIEW)))
+                .isEqualTo(parseNumbers(first));
     }
 
     @Test

@@ -22,7 +22,6 @@ class ReplicaPlacementSimulationTest extends ScriptedSimulationBase {
         runForSeconds(90);
         String hostedRoles = session.execute("SELECT hosted_roles FROM lockstep.nodes WHERE node_id = " + drainedId);
 
-        knownBug.expectFailure("\"projector\"");
         assertThat(hostedRoles).isEmpty();
     }
 

@@ -76,7 +76,51 @@ class SnapshotLifetimeSimulationTest extends ScriptedSimulationBase {
         runForSeconds(20);
         String result = session.query("SELECT id FROM order_list");
 
-        knownBug.expectFailure("ERROR 40001");
         assertThat(result).isEqualTo("1");
+    }
+
+    @Test
+    void replacedGenerationIsRemovedAfterItsLastReader() {
+        session.execute(
+                "INSERT INTO orders VALUES (1)",
+                "CREATE MATERIALIZED VIEW order_list AS SELECT id FROM orders",
+                "BEGIN READ ONLY",
+                "SELECT id FROM order_list");
+        ScriptedSession other = openSession(1);
+        other.execute(
+                "DELETE FROM orders", "REFRESH MATERIALIZED VIEW order_list", "REFRESH MATERIALIZED VIEW order_list");
+        runForSeconds(120);
+        assertThat(session.query("SELECT id FROM order_list")).isEqualTo("1");
+        assertThat(simulation.node(0).disk().list("views")).hasSize(2);
+
+        session.execute("COMMIT");
+        runForSeconds(5);
+
+        assertThat(simulation.node(0).disk().list("views")).hasSize(1);
+    }
+
+    @Test
+    void readOnlyTransactionOutlivesTheDrainOfItsOnlyReplica() {
+        session = startCluster(4);
+        session.execute(
+                "ALTER SYSTEM SET view_replicas = 1",
+                "ALTER SYSTEM SET history_retention_seconds = 5",
+                "CREATE TABLE orders (id int PRIMARY KEY)",
+                "INSERT INTO orders VALUES (1)",
+                "CREATE MATERIALIZED VIEW order_list AS SELECT id FROM orders");
+        int drainedId = session.queryInt("SELECT node_id FROM lockstep.nodes WHERE hosted_roles LIKE '%view%'");
+        session.execute("BEGIN READ ONLY", "SELECT id FROM order_list");
+        ScriptedSession other = openSession(1);
+        other.execute("DELETE FROM orders");
+        // A new replica can no longer replay the pinned cut.
+        runForSeconds(90);
+        other.execute("ALTER SYSTEM SET drain_node = " + drainedId);
+        runForSeconds(40);
+
+        assertThat(session.query("SELECT id FROM order_list")).isEqualTo("1");
+        session.execute("COMMIT");
+        runForSeconds(10);
+        assertThat(other.execute("SELECT hosted_roles FROM lockstep.nodes WHERE node_id = " + drainedId))
+                .isEmpty();
     }
 }

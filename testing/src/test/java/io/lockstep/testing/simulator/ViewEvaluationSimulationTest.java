@@ -80,17 +80,33 @@ class ViewEvaluationSimulationTest extends ScriptedSimulationBase {
                 .isEqualTo("0");
     }
 
-    @Test
-    void auditAcceptsEitherSpellingOfEqualNumerics() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT product_id, min(price) || ' to ' || max(price) AS label FROM offers GROUP BY 1",
+                "SELECT min(price)::text AS low, max(price)::text AS high, max(weight)::text FROM offers",
+                "SELECT product_id, min(weight)::text AS low, max(weight)::text AS high FROM offers GROUP BY 1",
+                "SELECT product_id, price::text AS label, count(*) FROM offers GROUP BY product_id, price",
+                "SELECT price::text AS label, weight::text, count(*) FROM offers GROUP BY price, weight",
+                "SELECT product_id, scale(price) FROM (SELECT DISTINCT product_id, price FROM offers) prices",
+                "SELECT product_id, sum(DISTINCT price)::text AS total, max(DISTINCT price)::text FROM offers GROUP BY 1",
+                "SELECT product_id, prices::text FROM (SELECT DISTINCT product_id, ARRAY[price] AS prices FROM offers) p",
+                "SELECT price::text FROM (SELECT DISTINCT price FROM (SELECT price FROM offers LIMIT 3) first) prices",
+                "SELECT price::text FROM (SELECT price FROM offers UNION SELECT 9.5000) prices",
+                "SELECT price::text FROM (SELECT * FROM (SELECT price FROM offers UNION ALL SELECT 9.5) p"
+                        + " ORDER BY price LIMIT 2) cheapest"
+            })
+    void auditAcceptsEitherSpellingOfEqualNumerics(String query) {
         session.execute(
-                "CREATE TABLE offers (product_id int, seller_id int, price numeric, PRIMARY KEY (product_id, seller_id))",
-                "INSERT INTO offers VALUES (1, 1, 9.5), (1, 2, 9.50)",
-                "CREATE MATERIALIZED VIEW labels AS"
-                        + " SELECT product_id, min(price) || ' to ' || max(price) AS label FROM offers GROUP BY 1");
-        String isEqual = session.execute("SELECT lockstep.verify('labels') ->> 'mismatch_count' = '0'");
+                "SET lockstep.atomicity = 'per_key'",
+                "CREATE TABLE offers (product_id int, seller_id int, price numeric, weight float8,"
+                        + " PRIMARY KEY (product_id, seller_id))",
+                "INSERT INTO offers VALUES (1, 1, 9.5, 0), (1, 2, 9.50, '-0'), (2, 1, 9.500, '-0'), (2, 2, 9.5, 0)",
+                "CREATE MATERIALIZED VIEW labels AS " + query,
+                "INSERT INTO offers VALUES (3, 1, 9.50, '-0'), (3, 2, 9.5, 0), (3, 3, 9.500, 0)",
+                "DELETE FROM offers WHERE product_id = 3 AND seller_id = 2");
 
-        knownBug.expectFailure("but was: \"f\"");
-        assertThat(isEqual).isEqualTo("t");
+        assertThat(session.execute("SELECT lockstep.verify('labels')")).contains("\"mismatch_count\": 0");
     }
 
     @Test
@@ -113,10 +129,13 @@ class ViewEvaluationSimulationTest extends ScriptedSimulationBase {
         assertThat(cluster.nodeIds())
                 .map(nodeId -> openSession(nodeId).query("SELECT name FROM names WHERE name = 'customer-3'"))
                 .contains("customer-2");
-        String hasMismatch = session.execute("SELECT lockstep.verify('names') ->> 'mismatch_count' <> '0'");
 
-        knownBug.expectFailure("but was: \"f\"");
-        assertThat(hasMismatch).isEqualTo("t");
+        assertThat(session.execute("SELECT lockstep.verify('names') ->> 'detail'"))
+                .contains("unexpected row (customer-2) under a wrong index key");
+        runForSeconds(10);
+        assertThat(cluster.nodeIds())
+                .map(nodeId -> openSession(nodeId).query("SELECT name FROM names WHERE name = 'customer-2'"))
+                .containsOnly("customer-2");
     }
 
     @Test

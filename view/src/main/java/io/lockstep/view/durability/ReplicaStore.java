@@ -4,6 +4,7 @@ import io.lockstep.runtime.Disk;
 import io.lockstep.storage.block.BlockSnapshot;
 import io.lockstep.storage.block.BlockStore;
 import io.lockstep.view.table.BlockSource;
+import io.lockstep.view.table.ChangedBlocks;
 import io.lockstep.view.table.DiskBlock;
 import io.lockstep.view.table.LoadedBlock;
 import io.lockstep.view.table.PartitionKey;
@@ -91,6 +92,14 @@ public final class ReplicaStore implements BlockSource {
                         !Arrays.equals(block.bytes(), readBlock(block.source().diskId())))
                 .map(LoadedBlock::source)
                 .toList();
+    }
+
+    /** Returns false if a stored block differs from its checksum. An absent one has been replaced, or is still being written. */
+    public boolean hasCorrectCopies(List<ChangedBlocks.StoredCopy> copies) {
+        return copies.stream().allMatch(copy -> {
+            byte[] block = readBlock(copy.diskId());
+            return block == null || copy.matches(block);
+        });
     }
 
     /** Opens the files, deletes those of an interrupted checkpoint, and returns the size of the root record. */

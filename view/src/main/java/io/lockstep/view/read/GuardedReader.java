@@ -48,14 +48,14 @@ final class GuardedReader implements AutoCloseable {
         }
         guard.enter();
         try {
-            if (isValid(tables, cut)) {
+            if (isValid(access, tables, cut)) {
                 Page page = scanner.scan(program, tables, request, cut, output);
-                if (isValid(tables, cut)) {
+                if (isValid(access, tables, cut)) {
                     return page;
                 }
             }
         } catch (RuntimeException failure) {
-            if (isValid(tables, cut)) {
+            if (isValid(access, tables, cut)) {
                 output.setSize(initialSize);
                 throw failure;
             }
@@ -99,11 +99,12 @@ final class GuardedReader implements AutoCloseable {
         guard.exit();
         int result = work.getAsInt();
         guard.enter();
-        checkState(isValid(tables, cut), "cut %s is no longer readable", cut);
+        checkState(isValid(access, tables, cut), "cut %s is no longer readable", cut);
         return result;
     }
 
-    private boolean isValid(IndexTables tables, long cut) {
+    /** Returns whether what {@code access} has read so far is the state of {@code tables} at {@code cut}. */
+    static boolean isValid(BlockAccess access, IndexTables tables, long cut) {
         return !access.hasMissed()
                 && tables.getRetention().contains(cut)
                 && tables.getAvailability() != IndexTables.Availability.CLOSED;

@@ -72,6 +72,7 @@ final class HeadReader {
                 || !head.trySelectSlot(
                         tables.getSpine(),
                         request.isReverse() ? headProgram.reverseFormat() : headProgram.format(),
+                        program,
                         request.from())) {
             return DECLINED;
         }
@@ -99,6 +100,14 @@ final class HeadReader {
         }
         writeMessages(program, headProgram, rowCount, output);
         return rowCount;
+    }
+
+    /** Returns the limit of a read that uses all the cached rows of {@code key}, or 0 if it has no value at {@code cut}. */
+    int findCachedLimit(ReadProgram program, IndexTables tables, EncodedHead.Format format, byte[] key, long cut) {
+        if (!head.trySelectSlot(tables.getSpine(), format, program, key) || !head.tryCopyValue(key, cut, access)) {
+            return 0;
+        }
+        return hasAllRows(access.getBytes()) ? RowBatch.CAPACITY : getRowCount(access.getBytes());
     }
 
     private static boolean isHeadRequest(IndexTables tables, ReadRequest request) {

@@ -59,6 +59,12 @@ final class LookupEncoding {
         return format;
     }
 
+    /** Returns a row with a null for every field that this encoding reads. */
+    byte[] createNullRow() {
+        return RowCodec.encode(
+                new Object[Arrays.stream(columns).mapToInt(Column::index).max().orElse(0) + 1]);
+    }
+
     int getColumnCount() {
         return encoders.length;
     }

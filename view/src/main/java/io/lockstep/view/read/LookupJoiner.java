@@ -141,7 +141,7 @@ final class LookupJoiner {
 
         isEncoded[probe.lookupIndex()] = encoding != null;
         // A single key is usually the page's own, whose bucket is already fetched and changes as often as it is read.
-        if (encoding == null || keys.getKeyCount() < 2 || !keys.tryLocateSlots(table, encoding.getFormat())) {
+        if (encoding == null || keys.getKeyCount() < 2 || !keys.tryLocateSlots(table, encoding.getFormat(), encoding)) {
             keys.locateBuckets(table);
         }
     }

@@ -14,6 +14,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.function.PortableContext;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.view.table.BlockAccess;
+import io.lockstep.view.table.EncodedHead;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.RowCursor;
 import io.lockstep.view.table.SortedTable;
@@ -98,24 +99,36 @@ final class PageScanner {
                 && !access.hasMissed()
                 && ++uncheckedPageCount == CACHE_CHECK_INTERVAL) {
             uncheckedPageCount = 0;
-            checkCachedValues(program, tables, request, cut, output, start);
+            checkState(
+                    matchesBlocks(program, tables, request, cut, output, start),
+                    "cached values differ from their blocks at cut %s",
+                    cut);
         }
         return page;
     }
 
-    /** Throws unless the result in {@code output} from {@code start} equals the rows of the blocks, as far as one page reaches. */
-    private void checkCachedValues(
+    /** Returns false if a read of the cached head of {@code key} differs from the rows of the blocks. */
+    boolean isCachedHeadCorrect(
+            ReadProgram program, IndexTables tables, EncodedHead.Format format, byte[] key, long cut) {
+        int limit = headReader.findCachedLimit(program, tables, format, key, cut);
+        var request = new ReadRequest(0, key, KeyCodec.prefixEnd(key), format.isReverse(), 0, limit, cut, true);
+        var output = new ByteWriter();
+        return limit <= 0
+                || headReader.tryRead(program, tables, request, cut, output) == HeadReader.DECLINED
+                || matchesBlocks(program, tables, request, cut, output, 0);
+    }
+
+    /** Returns whether the result in {@code output} from {@code start} equals the rows of the blocks, as far as one page reaches. */
+    private boolean matchesBlocks(
             ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output, int start) {
         int end = output.size();
         usesCachedValues = false;
         boolean isComplete = scanBlocks(program, tables, request, cut, output).next() == null;
         int comparedEnd = isComplete ? end : Math.min(end, start + output.size() - end);
-        checkState(
-                access.hasMissed()
-                        || Arrays.equals(output.array(), start, comparedEnd, output.array(), end, output.size()),
-                "cached values differ from their blocks at cut %s",
-                cut);
+        boolean isEqual = access.hasMissed()
+                || Arrays.equals(output.array(), start, comparedEnd, output.array(), end, output.size());
         output.setSize(end);
+        return isEqual;
     }
 
     private Page scanBlocks(ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {

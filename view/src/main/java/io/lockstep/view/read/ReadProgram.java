@@ -9,6 +9,7 @@ import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
 import io.lockstep.storage.ByteKey;
@@ -110,6 +111,9 @@ final class ReadProgram {
 
     final @Nullable HeadProgram headProgram;
 
+    /** The index keys, if the read belongs to an audit and so compares each stored key with its row; otherwise empty. */
+    final List<SortKey> verifiedKeys;
+
     private final IndexLayout layout;
 
     ReadProgram(IndexLayout layout, ReadShape shape) {
@@ -128,6 +132,9 @@ final class ReadProgram {
         Expression predicate = Expressions.substituteColumns(shape.filter(), layout.outputs());
         filter = predicate.equals(Expressions.TRUE) ? null : compileComputation(predicate);
         BitSet neededColumns = Expressions.addReferencedColumns(Expressions.getReferencedColumns(predicate), outputs);
+        boolean isAudit = encoding instanceof RowEncoding.RowHashes || encoding instanceof RowEncoding.BucketRows;
+        verifiedKeys = isAudit ? layout.keys() : List.of();
+        verifiedKeys.forEach(key -> neededColumns.set(key.column()));
         stages = compileStages(listNeededLookups(neededColumns));
         fieldCountsBySource = new int[sourceCount];
         for (int column : neededColumns.stream().toArray()) {

@@ -85,6 +85,10 @@ final class RowBatch {
         output.writeBytes(access.getBytes(), keyStarts[row], getIndexKeyLength(row));
     }
 
+    boolean hasIndexKey(int row, ByteWriter key) {
+        return Arrays.equals(access.getBytes(), keyStarts[row], keyEnds[row], key.array(), 0, key.size());
+    }
+
     byte[] copyIndexKey(int row) {
         return Arrays.copyOfRange(access.getBytes(), keyStarts[row], keyEnds[row]);
     }

@@ -10,6 +10,8 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.function.PortableContext;
+import io.lockstep.sql.plan.SortKey;
+import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
 import io.lockstep.view.table.BlockAccess;
 import java.nio.BufferOverflowException;
@@ -128,6 +130,9 @@ final class RowEncoder {
             byte[] bytes = access.getBytes();
             storedRow.writeBytes(bytes, offset, RowCodec.skipFields(bytes, offset, segment.fieldCount()) - offset);
         }
+        if (!program.verifiedKeys.isEmpty() && !hasCorrectIndexKey(program, row)) {
+            RowCodec.writeValue(storedRow, true);
+        }
         joiner.releaseComputedFields();
         access.addWork(storedRow.size());
         if (program.encoding instanceof RowEncoding.RowHashes) {
@@ -140,6 +145,17 @@ final class RowEncoder {
         }
         output.writeLengthPrefixed(storedRow.array(), 0, storedRow.size());
         return true;
+    }
+
+    private boolean hasCorrectIndexKey(ReadProgram program, int row) {
+        scratch.reset();
+        for (SortKey key : program.verifiedKeys) {
+            int offset = batch.getFieldOffset(new ReadProgram.Field(0, key.column()), row);
+            KeyCodec.writeField(scratch, access.getBytes(), offset, key.descending(), key.nullsFirst());
+        }
+        boolean isCorrect = batch.hasIndexKey(row, scratch);
+        scratch.resetAndTrim(MAX_IDLE_BUFFER_BYTES);
+        return isCorrect;
     }
 
     private long hashStoredRow() {

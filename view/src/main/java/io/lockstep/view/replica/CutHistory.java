@@ -2,6 +2,7 @@ package io.lockstep.view.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.runtime.Address;
 import io.lockstep.view.table.IndexTables;
@@ -70,6 +71,19 @@ public final class CutHistory {
         }
         long toleratedTicks = Math.ceilDiv(COMMON_CUT_INTERVALS * cutIntervalNanos, TICK_NANOS);
         return recentCuts[(int) Math.min(tickIndex + toleratedTicks, MAX_LAG_TICKS)];
+    }
+
+    /** Returns the oldest pinned cut from {@code firstCut} on that {@code tables} can serve, or {@link ReplicaProgress#NO_PIN}. */
+    long findOldestPinnedCut(IndexTables tables, long firstCut) {
+        int index = Arrays.binarySearch(pinnedCuts, firstCut);
+        for (int i = index >= 0 ? index : -index - 1;
+                i < pinnedCuts.length && pinnedCuts[i] <= tables.getPublishedCut();
+                i++) {
+            if (tables.getRetention().contains(pinnedCuts[i])) {
+                return pinnedCuts[i];
+            }
+        }
+        return ReplicaProgress.NO_PIN;
     }
 
     boolean isLagging(long cut, int ticksWithoutProgress) {

@@ -26,10 +26,7 @@ import io.lockstep.view.durability.Checkpoint;
 import io.lockstep.view.durability.CheckpointTransfer;
 import io.lockstep.view.durability.Checkpointer;
 import io.lockstep.view.durability.ReplicaStore;
-import io.lockstep.view.table.BlockTable;
-import io.lockstep.view.table.DiskBlock;
 import io.lockstep.view.table.IndexTables;
-import io.lockstep.view.table.LoadedBlock;
 import io.lockstep.view.table.PartitionKey;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -65,7 +62,6 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     /** How long after a sibling's last request this replica keeps projectors from dropping the frames that it needs. */
     private static final long TRANSFER_HOLD_NANOS = SECONDS.toNanos(15);
 
-    private static final int VERIFY_SLICE_BLOCKS = 256;
     /** The encoded and decoded record, and the items from which the directory is built. */
     private static final int HEAP_BYTES_PER_ROOT_BYTE = 8;
     /** A page of a sibling's checkpoint, its entries, and the buffer from which they are written. */
@@ -183,7 +179,15 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                 0,
                 failure,
                 running == null ? 0 : running.getTables().getReadCost(),
-                running != null && running.getTables().storesErrors());
+                running != null && running.getTables().storesErrors(),
+                running == null ? ReplicaProgress.NO_PIN : findOldestPinnedCut(running.getTables()));
+    }
+
+    private long findOldestPinnedCut(IndexTables tables) {
+        Dataflow dataflow = context.cluster().metadata().dataflows().get(key.dataflowId());
+        return dataflow == null
+                ? ReplicaProgress.NO_PIN
+                : context.history().findOldestPinnedCut(tables, dataflow.activeFromCut());
     }
 
     /** Stops the reported checkpoint cut from advancing while a sibling copies this replica. */
@@ -208,38 +212,16 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         return Optional.of(new CheckpointTransfer.Reader(store.getBlocks()));
     }
 
-    /** Answers {@link ViewMessage.VerifyStorage}. The audit reads only blocks, so no cached value may outlast it. */
+    /** Answers {@link ViewMessage.VerifyStorage}. */
     public void verifyStorage(long position, Consumer<Message> responder) {
         ReplicaWriter running = requireNonNull(findWriter());
-        if (position == 0) {
-            running.getTables().discardCachedValues();
-        }
-        running.getTasks().runWithTables(() -> verifySlice(running, new BlockSweep(position), responder));
-    }
-
-    private void verifySlice(ReplicaWriter running, BlockSweep sweep, Consumer<Message> responder) {
-        MemoryReservation memory = context.heap().tasks.createReservation();
-        if (!memory.tryGrow(BlockSweep.SLICE_BYTES)) {
-            responder.accept(new ViewMessage.Declined(ViewMessage.Reason.OVERLOADED));
-            return;
-        }
-        List<LoadedBlock> cachedBlocks = sweep.collect(
-                running.getTables(), VERIFY_SLICE_BLOCKS, BlockTable::findClean, block -> block.bytes().length);
-        long nextPosition = sweep.isFinished(running.getTables()) ? 0 : sweep.getPosition();
-        // A checkpoint may have replaced a block in the meantime.
-        Consumer<List<DiskBlock>> respond = differing -> responder.accept(
-                new ViewMessage.StorageVerified(differing.stream().noneMatch(DiskBlock::isCurrent), nextPosition));
-        context.loop()
-                .runBlocking(
-                        () -> store.findDifferingBlocks(cachedBlocks, nextPosition == 0),
-                        differing -> {
-                            memory.release();
-                            running.getTasks().runWithTables(() -> respond.accept(differing));
-                        },
-                        cause -> {
-                            memory.release();
-                            responder.accept(handleVerificationFailure(running, cause));
-                        });
+        var verification = new StorageVerification(
+                context,
+                store,
+                running,
+                responder,
+                cause -> responder.accept(handleVerificationFailure(running, cause)));
+        running.getTasks().runWithTables(() -> verification.verifySlice(position));
     }
 
     private Message handleVerificationFailure(ReplicaWriter verified, Exception cause) {
@@ -247,7 +229,10 @@ public final class ViewReplica implements ReplicaWriter.Owner {
             return new ViewMessage.Declined(ViewMessage.Reason.UNAVAILABLE); // Its files were deleted meanwhile.
         }
         onCorruption(cause);
-        return new ViewMessage.StorageVerified(false, 0);
+        return new ViewMessage.StorageVerified(
+                false,
+                0,
+                "its storage cannot be read: " + ReplicaFailures.convert(cause).message());
     }
 
     /** Stops serving at once, and replaces the state with a sibling's. */

@@ -134,6 +134,7 @@ final class BlockEditor {
         int addedBytes = to - from - replacedBytes;
         boolean needsUndoRecord = replacedBytes > 0 && retention.intersects(entry.readFirstCut(), cut);
         int undoBytes = needsUndoRecord ? replacedBytes + BlockFormat.UNDO_TRAILER_BYTES : 0;
+        blocks.recordStoredCopy(id);
         if (addedBytes + undoBytes > getGapBytes() || blocks.isCaptured(id)) {
             reserveGap(addedBytes, undoBytes, retention);
         }

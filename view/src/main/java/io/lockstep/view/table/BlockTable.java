@@ -28,6 +28,9 @@ public final class BlockTable {
     /** Marks the handle of a removed block, which only the readers that found its id in the directory may use. */
     private static final long REMOVED = 4;
 
+    /** A node may have thousands of tables, so they share a buffer. */
+    private static final ThreadLocal<ByteWriter> STORED_BLOCK = ThreadLocal.withInitial(ByteWriter::new);
+
     /**
      * What a checkpoint writes for this table. The blocks stay allocated and unchanged until {@link #finishCheckpoint}.
      *
@@ -51,6 +54,7 @@ public final class BlockTable {
 
     private final BitSet dirtyIds = new BitSet();
     private final BitSet capturedIds = new BitSet();
+    private final ChangedBlocks changedBlocks = new ChangedBlocks();
     private final LongArrayList replacedCapturedHandles = new LongArrayList();
     /** What the writer has retired while it is off the event loop. */
     private final LongArrayList unreportedHandles = new LongArrayList();
@@ -141,6 +145,10 @@ public final class BlockTable {
         return dirtyBytes;
     }
 
+    public ChangedBlocks getChangedBlocks() {
+        return changedBlocks;
+    }
+
     /** Returns the block if it is evicted. */
     public @Nullable DiskBlock findEvicted(int id) {
         return id < idLimit && peekSlot(id) < 0 && contains(id) ? new DiskBlock(this, id, -peekSlot(id)) : null;
@@ -148,12 +156,8 @@ public final class BlockTable {
 
     /** Returns the block with its content in memory, if the disk should hold the same bytes. */
     public @Nullable LoadedBlock findClean(int id) {
-        if (!isEvictable(id)) {
-            return null;
-        }
-        var content = new ByteWriter(Arena.getLength(getHandle(id)));
-        writeStoredBlock(getHandle(id), content);
-        return new LoadedBlock(new DiskBlock(this, id, diskIds[id]), content.toByteArray());
+        byte[] content = isEvictable(id) ? copyResidentBlock(id) : null;
+        return content == null ? null : new LoadedBlock(new DiskBlock(this, id, diskIds[id]), content);
     }
 
     /** Appends a block in its form on disk. Any thread may call it for a captured block. */
@@ -221,6 +225,26 @@ public final class BlockTable {
         return capturedIds.get(id);
     }
 
+    /** Precedes any write to the memory of a block, and adds a clean one to {@link #getChangedBlocks}. */
+    void recordStoredCopy(int id) {
+        if (!dirtyIds.get(id) && residentIds.get(id) && !changedBlocks.endsWith(diskIds[id])) {
+            ByteWriter stored = STORED_BLOCK.get();
+            writeStoredBlock(getHandle(id), stored);
+            changedBlocks.addCopy(diskIds[id], stored.array(), stored.size());
+            stored.resetAndTrim();
+        }
+    }
+
+    /** Returns a block in its form on disk, or null if it is not in memory. */
+    byte @Nullable [] copyResidentBlock(int id) {
+        if (!residentIds.get(id)) {
+            return null;
+        }
+        var content = new ByteWriter(Arena.getLength(getHandle(id)));
+        writeStoredBlock(getHandle(id), content);
+        return content.toByteArray();
+    }
+
     /** Precedes an edit of a block that is not captured. Returns whether the block was clean. */
     boolean markDirty(int id, int length) {
         boolean wasClean = !dirtyIds.get(id);
@@ -233,6 +257,7 @@ public final class BlockTable {
 
     /** Publishes new content for a block. */
     void replace(int id, long handle) {
+        recordStoredCopy(id);
         long previous = getHandle(id);
         int length = Arena.getLength(handle);
         setSlot(id, handle);
@@ -245,6 +270,7 @@ public final class BlockTable {
 
     /** Removes a block. Readers that have already found its id still see its last content. */
     void remove(int id) {
+        recordStoredCopy(id);
         if (peekSlot(id) > 0) {
             retire(id, getHandle(id));
             setSlot(id, getHandle(id) | REMOVED);
@@ -261,6 +287,7 @@ public final class BlockTable {
             byte[] upgraded = kind.upgradeBlock(block);
             setSlot(id, copyToArena(upgraded, 0, upgraded.length));
             if (kind.needsUpgrade(block)) {
+                changedBlocks.addCopy(diskId, block, block.length);
                 markDirty(id, upgraded.length);
             }
         }
@@ -289,6 +316,7 @@ public final class BlockTable {
         }
         var capture = new Capture(Arrays.copyOf(diskIds, idLimit), firstDiskId, handles.toLongArray());
         isCheckpointRunning = true;
+        changedBlocks.startCheckpoint();
         capturedIds.or(dirtyIds);
         dirtyIds.clear();
         dirtyBytes = 0;
@@ -298,6 +326,7 @@ public final class BlockTable {
     /** Records that the captured blocks can be read from the store. */
     public void finishCheckpoint() {
         isCheckpointRunning = false;
+        changedBlocks.finishCheckpoint();
         capturedIds.clear();
         replacedCapturedHandles.forEach(reclaimer::retire);
         replacedCapturedHandles.clear();

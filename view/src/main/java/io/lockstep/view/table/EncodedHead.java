@@ -30,8 +30,8 @@ public final class EncodedHead {
     private long prefetchSink;
 
     /** Selects the slot of the leading value {@code key}. Returns false if {@code table} has no memory for {@code format}. */
-    public boolean trySelectSlot(SortedTable table, Format format, byte[] key) {
-        ValueSlots found = table.encodings.findSlots(format);
+    public boolean trySelectSlot(SortedTable table, Format format, Object encoder, byte[] key) {
+        ValueSlots found = table.encodings.findSlots(format, encoder);
         DirectMappedCache.Slots memory = found == null ? null : found.cache.useSlots();
         if (memory == null) {
             return false;

@@ -4,6 +4,7 @@ import com.google.common.collect.ObjectArrays;
 import io.lockstep.view.memory.CacheAllowance;
 import io.lockstep.view.memory.Prefetcher;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +14,13 @@ final class Encodings {
     /** Each change of a key invalidates one slot for each encoding. */
     private static final int MAX_COUNT = 4;
 
+    private record Request(Object format, Object encoder) {}
+
     private final BlockTable blocks;
     private final CacheAllowance.Priority priority;
     private final int maxSlotBytes;
     private volatile ValueSlots[] slotsByEncoding = {};
-    private volatile @Nullable Object requestedFormat;
+    private volatile @Nullable Request request;
 
     Encodings(BlockTable blocks, CacheAllowance.Priority priority, int maxSlotBytes) {
         this.blocks = blocks;
@@ -25,19 +28,24 @@ final class Encodings {
         this.maxSlotBytes = maxSlotBytes;
     }
 
-    /** Returns the slots of {@code format}, which is compared by identity, or else asks the writer for them. Thread-safe. */
+    /** Returns the slots of {@code format}, which is compared by identity, or else asks the writer for them with their {@link ValueSlots#encoder}. Thread-safe. */
     @SuppressWarnings("ReferenceEquality")
     @Nullable
-    ValueSlots findSlots(Object format) {
+    ValueSlots findSlots(Object format, Object encoder) {
         for (ValueSlots slots : slotsByEncoding) {
             if (slots.format == format) {
                 return slots;
             }
         }
-        if (requestedFormat == null) {
-            requestedFormat = format;
+        if (request == null) {
+            request = new Request(format, encoder);
         }
         return null;
+    }
+
+    /** Thread-safe. */
+    List<ValueSlots> listSlots() {
+        return List.of(slotsByEncoding);
     }
 
     boolean isEmpty() {
@@ -65,13 +73,16 @@ final class Encodings {
     }
 
     void onTick(long maxKeyCount, Executor background) {
-        Object format = requestedFormat;
-        if (format != null && slotsByEncoding.length < MAX_COUNT && findSlots(format) == null) {
-            var added = new ValueSlots(format, new DirectMappedCache(blocks, priority), maxSlotBytes);
+        Request requested = request;
+        if (requested != null
+                && slotsByEncoding.length < MAX_COUNT
+                && findSlots(requested.format, requested.encoder) == null) {
+            var added = new ValueSlots(
+                    requested.format, requested.encoder, new DirectMappedCache(blocks, priority), maxSlotBytes);
             added.cache.useSlots();
             slotsByEncoding = ObjectArrays.concat(slotsByEncoding, added);
         }
-        requestedFormat = null;
+        request = null;
         for (ValueSlots slots : slotsByEncoding) {
             if (!slots.onTick(maxKeyCount, background)) {
                 slotsByEncoding = Arrays.stream(slotsByEncoding)

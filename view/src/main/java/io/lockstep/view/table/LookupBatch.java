@@ -104,6 +104,19 @@ public final class LookupBatch {
         markAllUnresolved();
     }
 
+    /** Like {@link #setKeys}, for one row whose key is already encoded. */
+    public void setEncodedKey(byte[] key) {
+        keys.resetAndTrim();
+        keys.writeBytes(key);
+        rowCount = 1;
+        keyCount = 1;
+        hasNullKey = false;
+        keyIndexes[0] = 0;
+        keyOffsets[1] = key.length;
+        cacheHashes[0] = Keys.hashForCache(key, 0, key.length);
+        markAllUnresolved();
+    }
+
     /** Gives {@code count} rows the key of the first. */
     public void repeatFirstKey(int count) {
         rowCount = count;
@@ -125,8 +138,8 @@ public final class LookupBatch {
     }
 
     /** Returns false if {@code table} has no slots for {@code format} yet. */
-    public boolean tryLocateSlots(LookupTable table, Object format) {
-        ValueSlots found = table.encodings.findSlots(format);
+    public boolean tryLocateSlots(LookupTable table, Object format, Object encoder) {
+        ValueSlots found = table.encodings.findSlots(format, encoder);
         DirectMappedCache.Slots memory = found == null ? null : found.cache.useSlots();
         if (memory == null) {
             return false;

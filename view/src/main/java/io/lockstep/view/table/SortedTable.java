@@ -100,6 +100,28 @@ public final class SortedTable extends EntryTable {
         };
     }
 
+    /** Returns false if chunk {@code id} is in memory, and the directory leads a search for one of its rows elsewhere. */
+    public boolean isChunkReachable(int id) {
+        byte[] chunk = blocks.copyResidentBlock(id);
+        if (chunk == null) {
+            return true;
+        }
+        byte[] padded = Arrays.copyOf(chunk, chunk.length + BlockAccess.PADDING_BYTES);
+        var entry = new EntryCursor();
+        var key = new SearchKey();
+        entry.open(padded, BlockFormat.getGapStart(chunk), chunk.length);
+        for (boolean isFirst = true; entry.nextEntry(); isFirst = false) {
+            // The directory is ordered, so the first and the last row stand for all.
+            if (isFirst || entry.entryEnd == chunk.length) {
+                key.set(padded, entry.keyStart, entry.rowEnd);
+                if (directory.findBlockId(key) != id) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
     @Override
     public void close() {
         heads.close();

@@ -1,6 +1,8 @@
 package io.lockstep.view.table;
 
+import com.google.common.primitives.Longs;
 import io.lockstep.runtime.memory.NativeMemory;
+import io.lockstep.storage.KeyCodec;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -51,6 +53,9 @@ final class ValueSlots {
     /** Identifies the encoding. */
     final Object format;
 
+    /** What a reader has used to encode this table in {@link #format}. The audit encodes each value again with it. */
+    final Object encoder;
+
     final DirectMappedCache cache;
 
     private final int maxSlotBytes;
@@ -65,7 +70,8 @@ final class ValueSlots {
     private int oversizedCount;
     private int maxRequiredBytes;
 
-    ValueSlots(Object format, DirectMappedCache cache, int maxSlotBytes) {
+    ValueSlots(Object format, Object encoder, DirectMappedCache cache, int maxSlotBytes) {
+        this.encoder = encoder;
         this.format = format;
         this.cache = cache;
         direction = format instanceof EncodedHead.Format head && head.isReverse() ? -1 : 1;
@@ -187,6 +193,34 @@ final class ValueSlots {
                 nextState = position == 0 ? nextState & ~IS_VALID : nextState | (position < 0 ? HAS_NEW_FIRST_ROWS : 0);
             }
         } while (!NativeMemory.compareAndSetLong(address, state, nextState));
+    }
+
+    /**
+     * Returns the key of a valid slot, which has {@code valueCount} values, or else null. A concurrent fill can make it any
+     * bytes, so only {@link #tryCopyValue} tells whether the key is cached.
+     */
+    byte @Nullable [] findKey(long address, int capacityBytes, int valueCount, boolean isDescending) {
+        int lengthWord = NativeMemory.getInt(address + LENGTH_OFFSET);
+        int keyOffset = HEADER_BYTES + (lengthWord & LENGTH_MASK);
+        if ((getState(address) & IS_VALID) == 0 || !hasCurrentGeneration(lengthWord) || keyOffset > capacityBytes) {
+            return null;
+        }
+        byte[] prefix = Longs.toByteArray(NativeMemory.getLong(address + KEY_PREFIX_OFFSET));
+        byte[] shortKey = copyLeadingValues(prefix, valueCount, isDescending);
+        if (shortKey != null) {
+            return shortKey;
+        }
+        byte[] rest = new byte[capacityBytes - keyOffset];
+        NativeMemory.copyToArray(address + keyOffset, rest, 0, rest.length);
+        return copyLeadingValues(rest, valueCount, isDescending);
+    }
+
+    private static byte @Nullable [] copyLeadingValues(byte[] bytes, int valueCount, boolean isDescending) {
+        int end = 0;
+        for (int i = 0; i < valueCount; i++) {
+            end = KeyCodec.skipValue(bytes, end, bytes.length, isDescending);
+        }
+        return end <= bytes.length ? Arrays.copyOf(bytes, end) : null;
     }
 
     /** Makes every slot a miss in constant time, and keeps the memory. */

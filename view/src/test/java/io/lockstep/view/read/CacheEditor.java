@@ -29,6 +29,7 @@ public final class CacheEditor {
                 head.trySelectSlot(
                                 readable.tables().getSpine(),
                                 readable.program().headProgram.format(),
+                                readable.program(),
                                 key)
                         && head.tryCopyValue(key, readable.cut(), access),
                 "the head is not cached at cut %s",
@@ -46,7 +47,9 @@ public final class CacheEditor {
         batch.setKeys(new int[][] {{access.appendBytes(RowCodec.encode(new Object[] {key}))}}, 1, 1);
         checkState(
                 batch.tryLocateSlots(
-                        table, readable.program().lookupEncodings[0].getFormat()),
+                        table,
+                        readable.program().lookupEncodings[0].getFormat(),
+                        readable.program().lookupEncodings[0]),
                 "lookup 0 has no slots");
         // No slot has a value at cut -1, so the key stays unresolved.
         batch.readSlots(table, -1, new Prefetcher());

@@ -1,5 +1,6 @@
 package io.lockstep.view.read;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.layout.IndexLayout;
@@ -18,6 +19,8 @@ import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
 import io.lockstep.view.table.BlockSource;
 import io.lockstep.view.table.BlockTable;
+import io.lockstep.view.table.CachedKeys;
+import io.lockstep.view.table.ChangedBlocks;
 import io.lockstep.view.table.DiskBlock;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.LoadedBlock;
@@ -117,6 +120,7 @@ final class TestTables implements BlockSource {
 
     /** Stores the dirty blocks, then evicts those that were not accessed since the previous call. */
     void checkpointAndEvict() {
+        checkAuditInvariants();
         Set<Long> usedDiskIds = new HashSet<>();
         for (VersionedTable table : tables.listTables()) {
             BlockTable.Capture capture = table.getBlocks().captureCheckpoint(nextDiskId);
@@ -161,6 +165,27 @@ final class TestTables implements BlockSource {
             simulation.runUntil(result::isDone, Duration.ofMinutes(1));
         }
         return result.join().orElse(null);
+    }
+
+    /** No sequence of changes may make the audit report a difference. */
+    private void checkAuditInvariants() {
+        for (VersionedTable table : tables.listTables()) {
+            ChangedBlocks changed = table.getBlocks().getChangedBlocks();
+            for (ChangedBlocks.StoredCopy copy : changed.listCopies(0, changed.size())) {
+                checkState(copy.matches(storedBlocks.get(copy.diskId())), "stored block %s differs", copy.diskId());
+            }
+        }
+        for (int id = 0; id < tables.getSpine().getBlocks().getIdLimit(); id++) {
+            checkState(tables.getSpine().isChunkReachable(id), "chunk %s is unreachable", id);
+        }
+        try (var verifier = new CacheVerifier(reclaimer, tables, Long.MAX_VALUE)) {
+            for (CachedKeys cache : CachedKeys.listCaches(tables)) {
+                for (int slot = 0; slot < cache.getSlotCount(); ) {
+                    slot = verifier.verifySlots(cache, slot);
+                    checkState(slot != CacheVerifier.DIFFERENT, "a value of %s differs", cache.getFormat());
+                }
+            }
+        }
     }
 
     static byte[] copyBlock(BlockTable blocks, long handle) {

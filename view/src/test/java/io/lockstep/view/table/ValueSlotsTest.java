@@ -19,6 +19,7 @@ class ValueSlotsTest {
 
     private final ValueSlots slots = new ValueSlots(
             "format",
+            "encoder",
             new DirectMappedCache(
                     new BlockTable(new EpochReclaimer(new Arena(1 << 20, Long.MAX_VALUE)), BlockKind.ofBuckets(1), 0),
                     CacheAllowance.Priority.GUARANTEED),

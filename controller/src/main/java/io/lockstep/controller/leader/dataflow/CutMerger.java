@@ -57,7 +57,7 @@ public final class CutMerger {
         long appliedCut = position == null ? dataflow.definition().startCut().number() : position.appliedCut();
         boolean isBuilding = dataflow.state() == Dataflow.State.BUILDING;
         long runningNanos = runningTimer.measureHeldNanos(dataflow.id(), position != null || isBuilding);
-        MergedCuts merged = dataflow.mergedCuts().compactBefore(retainedCut);
+        MergedCuts merged = dataflow.mergedCuts().compactBefore(findOldestNeededCut(dataflow, retainedCut));
         MergedCuts.Span open = merged.findSpan(MergedCuts.OPEN);
         if (open != null && appliedCut + 1 < open.firstCut()) {
             return merged;
@@ -82,5 +82,17 @@ public final class CutMerger {
                     lagMillis);
         }
         return merged.openAt(latestCut + 1);
+    }
+
+    /** Compaction makes all earlier cuts unreadable, and a pin can outlast the history retention. */
+    private long findOldestNeededCut(Dataflow dataflow, long retainedCut) {
+        long oldestCut = retainedCut;
+        for (int partition = 0; partition < dataflow.viewNodeIds().size(); partition++) {
+            oldestCut = Math.min(
+                    oldestCut,
+                    health.findOldestPinnedCut(
+                            dataflow, partition, dataflow.viewNodeIds().get(partition)));
+        }
+        return oldestCut;
     }
 }

@@ -78,6 +78,18 @@ public final class DataflowHealth {
         return positions.isEmpty() ? null : positions.get((positions.size() - 1) / 2);
     }
 
+    /** Returns the oldest {@link ReplicaProgress#oldestPinnedCut} of the live replicas on {@code nodeIds}, or {@link Dataflow#NEVER}. */
+    long findOldestPinnedCut(Dataflow dataflow, int partition, List<Integer> nodeIds) {
+        long oldestCut = Dataflow.NEVER;
+        for (int nodeId : Iterables.filter(nodeIds, nodes::isLive)) {
+            ReplicaProgress progress = nodes.findProgress(nodeId, dataflow.id(), Role.VIEW, partition);
+            if (progress != null && progress.oldestPinnedCut() != ReplicaProgress.NO_PIN) {
+                oldestCut = Math.min(oldestCut, progress.oldestPinnedCut());
+            }
+        }
+        return oldestCut;
+    }
+
     /** Returns the failure of a partition whose live replicas have all failed, or null if there is none. */
     static @Nullable SqlError findFailure(List<Partition> partitions) {
         return partitions.stream()

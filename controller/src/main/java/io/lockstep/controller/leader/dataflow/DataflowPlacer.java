@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Places new dataflows on the target layout, and moves running ones to it without losing redundancy. */
@@ -25,6 +26,7 @@ public final class DataflowPlacer {
     private final Draft draft;
     private final DataflowHealth health;
     private final ReadLoadMonitor readLoads;
+    private final PinRetention pins;
     private @Nullable LayoutInputs plannedInputs;
 
     private record LayoutInputs(
@@ -33,6 +35,7 @@ public final class DataflowPlacer {
     public DataflowPlacer(Draft draft, NodeTracker nodes, DataflowHealth health) {
         this.draft = draft;
         this.health = health;
+        this.pins = new PinRetention(draft, health);
         this.readLoads = new ReadLoadMonitor(draft, nodes);
     }
 
@@ -56,10 +59,21 @@ public final class DataflowPlacer {
 
     /** Takes one step toward the target layout with an active dataflow, and returns whether further ones are needed. */
     boolean moveDataflow(Dataflow dataflow) {
-        Dataflow moved = dataflow.withPlacement(planStep(dataflow, Role.PROJECTOR), planStep(dataflow, Role.VIEW));
+        Dataflow moved = dataflow.withPlacement(
+                planStep(dataflow, Role.PROJECTOR, getLayout(Role.PROJECTOR)),
+                pins.addPinnedReplicas(dataflow, planStep(dataflow, Role.VIEW, getLayout(Role.VIEW))));
         draft.metadata().putDataflow(moved);
         return DataflowHealth.ROLES.stream()
                 .anyMatch(role -> !moved.getNodeIds(role).equals(getLayout(role)));
+    }
+
+    /** Like {@link #moveDataflow}. A feed is never rebuilt, so it may have another number of partitions than the layout. */
+    void moveChangeFeed(Dataflow feed) {
+        List<List<Integer>> layout = getLayout(Role.PROJECTOR);
+        List<List<Integer>> targets = IntStream.range(0, feed.projectorNodeIds().size())
+                .mapToObj(partition -> layout.get(partition % layout.size()))
+                .toList();
+        draft.metadata().putDataflow(feed.withPlacement(planStep(feed, Role.PROJECTOR, targets), feed.viewNodeIds()));
     }
 
     private void updateLayouts() {
@@ -107,9 +121,8 @@ public final class DataflowPlacer {
     }
 
     /** Adds the target replicas at once, and removes the others when the targets have caught up. */
-    private List<List<Integer>> planStep(Dataflow dataflow, Role role) {
+    private List<List<Integer>> planStep(Dataflow dataflow, Role role, List<List<Integer>> layout) {
         List<List<Integer>> current = dataflow.getNodeIds(role);
-        List<List<Integer>> layout = getLayout(role);
         if (layout.size() != current.size() || layout.equals(current)) {
             return current;
         }

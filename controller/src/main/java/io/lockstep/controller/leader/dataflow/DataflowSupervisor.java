@@ -41,6 +41,7 @@ public final class DataflowSupervisor {
     private final MissingDataflows missingDataflows;
     private final DataflowPlacer placer;
     private final DataflowHealth health;
+    private final PinRetention pins;
     private final DataflowWorklist worklist;
     private final ConditionTimer failedTimer;
     private final ConditionTimer downTimer;
@@ -55,6 +56,7 @@ public final class DataflowSupervisor {
         this.missingDataflows = new MissingDataflows(draft, builds);
         this.placer = placer;
         this.health = health;
+        this.pins = new PinRetention(draft, health);
         this.worklist = new DataflowWorklist(draft);
         this.failedTimer = new ConditionTimer(draft);
         this.downTimer = new ConditionTimer(draft);
@@ -66,6 +68,9 @@ public final class DataflowSupervisor {
         placer.updateTargetLayouts();
         List<Dataflow> selected = worklist.selectDataflows(health.listUnhealthyDataflows());
         for (Dataflow dataflow : selected) {
+            if (dataflow.definition().isChangeFeed()) {
+                placer.moveChangeFeed(dataflow);
+            }
             if (dataflow.state() != Dataflow.State.ACTIVE || placer.moveDataflow(dataflow)) {
                 worklist.markUnsettled(dataflow);
             }
@@ -78,7 +83,7 @@ public final class DataflowSupervisor {
         listInState(selected, Dataflow.State.ACTIVE).forEach(dataflow -> superviseActive(dataflow, canRebuild));
         for (Dataflow dataflow : listInState(selected, Dataflow.State.RETIRED)) {
             if (retiredTimer.hasHeld(dataflow.id(), true, RETIRED_RETENTION_NANOS)) {
-                metadata.removeDataflow(dataflow.id());
+                pins.releaseRetired(dataflow);
             }
         }
     }

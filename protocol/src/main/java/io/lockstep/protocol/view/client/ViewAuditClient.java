@@ -28,6 +28,8 @@ import io.lockstep.storage.PackedRows;
 import io.lockstep.storage.RowCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -110,9 +112,9 @@ public final class ViewAuditClient {
                 cut);
     }
 
-    /** Reports whether the stored copies of the cached blocks, which a digest does not read, equal the memory. */
+    /** Reports the first difference in what a digest does not read: the stored blocks, the directory and the cached values. */
     public void verifyStorage(
-            ReplicaId replica, long pauseNanos, Consumer<Boolean> onSuccess, Consumer<SqlError> onError) {
+            ReplicaId replica, long pauseNanos, Consumer<Optional<String>> onSuccess, Consumer<SqlError> onError) {
         verifyBlocks(new ViewMessage.VerifyStorage(replica, 0), pauseNanos, onSuccess, onError);
     }
 
@@ -171,7 +173,7 @@ public final class ViewAuditClient {
     private void verifyBlocks(
             ViewMessage.VerifyStorage request,
             long pauseNanos,
-            Consumer<Boolean> onSuccess,
+            Consumer<Optional<String>> onSuccess,
             Consumer<SqlError> onError) {
         Consumer<Message> onResponse = response -> {
             var result = (ViewMessage.StorageVerified) response;
@@ -179,7 +181,11 @@ public final class ViewAuditClient {
                 var next = new ViewMessage.VerifyStorage(request.replica(), result.nextPosition());
                 loop.schedule(pauseNanos, () -> verifyBlocks(next, pauseNanos, onSuccess, onError));
             } else {
-                onSuccess.accept(result.isEqual());
+                onSuccess.accept(
+                        result.isEqual()
+                                ? Optional.empty()
+                                : Optional.of(Objects.requireNonNullElse(
+                                        result.difference(), ViewMessage.StorageVerified.DISK_DIFFERS)));
             }
         };
         new Call(request.replica(), request, onResponse, onError).send();
