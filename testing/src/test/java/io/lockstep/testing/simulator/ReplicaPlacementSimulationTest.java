@@ -42,7 +42,6 @@ class ReplicaPlacementSimulationTest extends ScriptedSimulationBase {
         }
         String hostedRoles = session.execute("SELECT hosted_roles FROM lockstep.nodes WHERE node_id = " + drainedId);
 
-        knownBug.expectFailure("\"shard\"");
         assertThat(hostedRoles).isEmpty();
     }
 }
