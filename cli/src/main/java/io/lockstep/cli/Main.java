@@ -51,8 +51,6 @@ public final class Main implements IVersionProvider {
         Locale.setDefault(Locale.ROOT);
         System.exit(new CommandLine(new Main())
                 .setCaseInsensitiveEnumValuesAllowed(true)
-                // Arguments are passwords and paths, in which $$ and ${...} have no special meaning.
-                .setInterpolateVariables(false)
                 .setExecutionExceptionHandler((error, _, _) -> reportError(error))
                 .execute(arguments));
     }

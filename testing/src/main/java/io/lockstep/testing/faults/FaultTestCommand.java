@@ -21,9 +21,7 @@ import picocli.CommandLine.Parameters;
         showDefaultValues = true)
 public final class FaultTestCommand {
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new FaultTestCommand())
-                .setInterpolateVariables(false)
-                .execute(arguments));
+        System.exit(new CommandLine(new FaultTestCommand()).execute(arguments));
     }
 
     @Command(name = "record", description = "Create the ledger schema and record client operations.")

@@ -41,6 +41,7 @@ class SessionEdgeCaseIT {
         Commands.Result result = Commands.runLockstep("verify", "--url", url);
 
         assertThat(result.exitCode()).as("%s", result.output()).isZero();
+        assertThat(Commands.runLockstep("verify", "--help").requireSuccess()).doesNotContain("${");
     }
 
     @ParameterizedTest
