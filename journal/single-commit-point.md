@@ -32,7 +32,7 @@ Several shard key values have no common commit point. If their DDL has to commit
 ## Cost
 
 A commit with DDL and rows takes one more shard request and one more catalog version. If the gateway and the shard both fail, the changed relations
-and the system views wait until the shard is back. It needs feature version 2. Nothing was timed.
+wait until the shard is back. It needs feature version 2. Nothing was timed.
 
 ## Test
 

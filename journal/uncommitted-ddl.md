@@ -19,7 +19,9 @@ handlers for the gateways of the previous release.
 
 A statement is bound against the published catalog, because the shards enforce that one. It waits if its plan uses something that a rollback would
 change, if it fails only because of uncommitted changes, or if `IF [NOT] EXISTS` would decide differently without them. System views and catalog
-functions show the catalog with the undo applied. They wait only while a transaction commits, because its rows may already be visible.
+functions show the catalog with the undo applied. They wait only while a transaction commits a change of their result, because its rows may already be visible.
+The first version made all of them wait, and so every `nextval` too. It also kept a sequence's id across its wait, and reset a renamed one. An independent
+model tester found both.
 
 | Option | Verdict |
 | --- | --- |

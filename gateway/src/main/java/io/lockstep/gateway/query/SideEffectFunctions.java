@@ -8,6 +8,7 @@ import io.lockstep.gateway.session.SequenceValues;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.protocol.audit.AuditPlacement;
 import io.lockstep.protocol.cluster.AuditRecord;
+import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -94,9 +95,7 @@ final class SideEffectFunctions {
         session.checkAccess(Privilege.WRITE, "nextval()");
         TableLock conflict = findSequenceConflict(session, arguments);
         if (conflict != null) {
-            return session.schema()
-                    .tableLocks()
-                    .awaitRelease(conflict)
+            return awaitSameSequence(session, conflict, arguments)
                     .thenCompose(_ -> advanceSequence(session, arguments));
         }
         Sequence sequence = getSequence(session, arguments);
@@ -123,10 +122,7 @@ final class SideEffectFunctions {
         session.checkAccess(Privilege.WRITE, "setval()");
         TableLock conflict = findSequenceConflict(session, arguments);
         if (conflict != null) {
-            return session.schema()
-                    .tableLocks()
-                    .awaitRelease(conflict)
-                    .thenCompose(_ -> setSequence(session, arguments));
+            return awaitSameSequence(session, conflict, arguments).thenCompose(_ -> setSequence(session, arguments));
         }
         Sequence sequence = getSequence(session, arguments);
         long value = (long) arguments[1];
@@ -183,6 +179,19 @@ final class SideEffectFunctions {
                                 catalog,
                                 lock -> lock.undo() != null
                                         && lock.undo().changedIds().contains(sequenceId));
+    }
+
+    /** Waits for {@code lock}, and makes the statement start again if the name of its sequence may then denote another. */
+    private static LoopFuture<Void> awaitSameSequence(Session session, TableLock lock, Object[] arguments) {
+        int sequenceId = (int) (long) arguments[0];
+        Sequence bound =
+                session.schema().committedSchema().getCatalog().catalog().findSequence(sequenceId);
+        return session.schema().tableLocks().awaitRelease(lock).thenRun(() -> {
+            Sequence current = session.transaction().getPublishedCatalog().findSequence(sequenceId);
+            if (bound != null && (current == null || !current.name().equals(bound.name()))) {
+                throw new SqlException(ShardResult.STALE_PLAN);
+            }
+        });
     }
 
     private static Sequence getSequence(Session session, Object[] arguments) {

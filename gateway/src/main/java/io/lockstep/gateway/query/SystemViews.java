@@ -1,7 +1,5 @@
 package io.lockstep.gateway.query;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableListMultimap;
@@ -33,7 +31,6 @@ import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
-import io.lockstep.sql.system.SystemCatalog;
 import io.lockstep.sql.type.DateTimes;
 import io.lockstep.sql.type.TypeNames;
 import java.util.ArrayList;
@@ -120,19 +117,13 @@ public final class SystemViews {
                         .awaitCoverage(true)
                         .thenCompose(_ -> session.token().awaitNode())
                 : session.token().awaitSchema();
-        return freshness
-                .thenCompose(_ -> session.schema().committedSchema().awaitCatalog())
-                .thenCompose(committed -> {
-                    SystemCatalog catalog = new SystemCatalog(committed);
-                    LoopFuture<List<Object[]>> rows = new LoopFuture<>();
-                    session.lane()
-                            .loop()
-                            .runBlocking(
-                                    () -> requireNonNull(catalog.getRows(name), name),
-                                    rows::complete,
-                                    rows::completeExceptionally);
-                    return rows;
-                });
+        return freshness.thenCompose(_ -> session.schema().committedSchema().read(committed -> {
+            LoopFuture<List<Object[]>> rows = new LoopFuture<>();
+            session.lane()
+                    .loop()
+                    .runBlocking(() -> committed.getRows(name), rows::complete, rows::completeExceptionally);
+            return rows;
+        }));
     }
 
     private static LoopFuture<List<Object[]>> exportCatalog(Session session) {
@@ -146,9 +137,8 @@ public final class SystemViews {
         List<Object[]> rows = new ArrayList<>();
         return session.schema()
                 .committedSchema()
-                .awaitCatalog()
-                .thenCompose(catalog -> Futures.forEach(
-                        Iterables.partition(catalog.sequences(), SEQUENCES_PER_REQUEST),
+                .read(committed -> Futures.forEach(
+                        Iterables.partition(committed.listSequences(), SEQUENCES_PER_REQUEST),
                         batch -> addSequenceRows(session, batch, rows)))
                 .thenApply(_ -> rows);
     }

@@ -1,11 +1,16 @@
 package io.lockstep.gateway.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.system.SystemCatalog;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,14 +33,36 @@ public record CommittedCatalog(Catalog catalog, @Nullable TableLock committingLo
                 .filter(lock -> !isPrivate && lock.commitPoint() != null)
                 .findFirst()
                 .orElse(null);
-        return new CommittedCatalog(
-                committed,
-                committing,
-                committing == null
-                        ? committed
-                        : source.revertProvisional(locks.stream()
-                                .filter(lock -> lock.commitPoint() == null)
-                                .toList()));
+        if (committing == null) {
+            return new CommittedCatalog(committed, null, committed);
+        }
+        Catalog next = source;
+        for (TableLock lock : locks) {
+            next = lock.commitPoint() == null
+                    ? next.revertProvisional(List.of(lock))
+                    : next.apply(new CatalogChange.ConfirmProvisional(lock.ownerId()));
+        }
+        return new CommittedCatalog(committed, committing, next);
+    }
+
+    /** Returns the rows of a view of {@link SystemCatalog}. Fails with {@link #COMMIT_PENDING} if a running commit changes them. */
+    public List<Object[]> getRows(String viewName) {
+        List<Object[]> rows = readRows(catalog, viewName);
+        if (committingLock != null
+                && !Arrays.deepEquals(
+                        rows.toArray(), readRows(nextCatalog, viewName).toArray())) {
+            throw new SqlException(COMMIT_PENDING);
+        }
+        return rows;
+    }
+
+    /** Like {@link #getRows}, for the sequences. */
+    public List<Sequence> listSequences() {
+        List<Sequence> sequences = List.copyOf(catalog.sequences());
+        if (committingLock != null && !sequences.equals(List.copyOf(nextCatalog.sequences()))) {
+            throw new SqlException(COMMIT_PENDING);
+        }
+        return sequences;
     }
 
     /** Calls a function of {@link SystemCatalog}. Fails with {@link #COMMIT_PENDING} if a running commit decides its result. */
@@ -45,6 +72,10 @@ public record CommittedCatalog(Catalog catalog, @Nullable TableLock committingLo
             throw new SqlException(COMMIT_PENDING);
         }
         return new SystemCatalog(catalog).callFunction(name, arguments);
+    }
+
+    private static List<Object[]> readRows(Catalog catalog, String viewName) {
+        return requireNonNull(new SystemCatalog(catalog).getRows(viewName), viewName);
     }
 
     /** Returns the value of a function, or its error. */

@@ -1,11 +1,13 @@
 package io.lockstep.gateway.session;
 
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.TableLock;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the uncommitted DDL of other transactions out of a session's results and errors. */
@@ -44,13 +46,19 @@ public final class CommittedSchema {
         return locks.getFirst();
     }
 
-    /** Returns the catalog, once no other transaction has rows that may have committed ahead of their schema changes. */
-    public LoopFuture<Catalog> awaitCatalog() {
+    /** Runs {@code reader}, and repeats it after each commit that makes it fail with {@link CommittedCatalog#COMMIT_PENDING}. */
+    public <T> LoopFuture<T> read(Function<CommittedCatalog, LoopFuture<T>> reader) {
         CommittedCatalog committed = getCatalog();
+        return Futures.call(() -> reader.apply(committed))
+                .exceptionallyCompose(failure -> Futures.isError(failure, CommittedCatalog.COMMIT_PENDING)
+                        ? awaitCommit(committed).thenCompose(_ -> read(reader))
+                        : LoopFuture.failedFuture(failure));
+    }
+
+    /** Waits for the end of the transaction that is committing in {@code committed}, if there is one. */
+    public LoopFuture<Void> awaitCommit(CommittedCatalog committed) {
         TableLock committing = committed.committingLock();
-        return committing == null
-                ? LoopFuture.completedFuture(committed.catalog())
-                : tableLocks.awaitRelease(committing).thenCompose(_ -> awaitCatalog());
+        return committing == null ? LoopFuture.DONE : tableLocks.awaitRelease(committing);
     }
 
     public CommittedCatalog getCatalog() {

@@ -2,6 +2,7 @@ package io.lockstep.gateway.statement;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.CommittedCatalog;
+import io.lockstep.gateway.session.CommittedSchema;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;
@@ -30,7 +31,8 @@ final class StatementRetries {
         }
         if (!hasHadEffect && Futures.isError(failure, CommittedCatalog.COMMIT_PENDING)) {
             portal.close();
-            return session.schema().committedSchema().awaitCatalog();
+            CommittedSchema schema = session.schema().committedSchema();
+            return schema.awaitCommit(schema.getCatalog());
         }
         boolean isStale = Futures.isError(failure, ShardResult.STALE_PLAN);
         if (hasHadEffect || !(isStale || canRetryAtNewerCut(statement, failure))) {

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions with DDL, as other sessions see them and after a crash of their gateway. */
 class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
@@ -89,7 +90,7 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
-    void unrelatedSequenceDoesNotWaitForAnUnresolvedCommit() {
+    void unrelatedCatalogReadDoesNotWaitForAnUnresolvedCommit() {
         ScriptedSession third = openSession(1);
         other.execute("CREATE SEQUENCE ids");
         owner.execute("BEGIN", "TRUNCATE prices", REFILL);
@@ -98,7 +99,22 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
         third.execute("BEGIN", "CREATE SEQUENCE own_ids");
 
         assertThat(other.query("SELECT nextval('ids'), nextval('i' || 'ds')")).isEqualTo("1,2");
+        assertThat(other.query("BEGIN READ ONLY; SELECT count(*) FROM pg_tables WHERE tablename = 'prices'"))
+                .isEqualTo("1");
         assertThat(third.query("SELECT nextval('own_' || 'ids')")).isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER SEQUENCE ids RENAME TO old_ids", "DROP SEQUENCE ids"})
+    void sequenceIsFoundAgainAfterItsReplacement(String removal) {
+        owner.execute(
+                "CREATE SEQUENCE ids", "BEGIN", removal, "CREATE SEQUENCE ids START 100", "SELECT nextval('ids')");
+        other.sendQuery("SELECT setval('ids', 500)");
+        runForSeconds(1);
+        owner.execute("COMMIT");
+
+        assertThat(other.awaitResult()).isEqualTo("500");
+        assertThat(other.query("SELECT nextval('ids')")).isEqualTo("501");
     }
 
     @Test
