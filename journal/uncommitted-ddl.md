@@ -29,7 +29,11 @@ model tester found both.
 | Bind other sessions against the catalog with the undo applied | Shards would accept their plans, without the new constraints, and the old views have no dataflows. Not built |
 | **Exclude each other per relation** | A change waits if it alters or starts to reference what another transaction has changed or locked, or if its own lock would cover that |
 
-The last rule also makes the pin of a two-part commit wait for another transaction's rollback, which used to bypass it. A provisional change that
+The same tester found that a queued upsert could still be skipped by an uncommitted unique index, and that rolled-back DDL ended running feeds. A write
+that is planned again now checks the same locks as a new one, and a feed holds back its changes until the transaction ends. A backup whose sequence is
+dropped meanwhile gets `40001`, and so starts again.
+
+The table's last rule also makes the pin of a two-part commit wait for another transaction's rollback, which used to bypass it. A provisional change that
 arrives after its own rollback is refused. A stale binding is recognized by a constant detail instead of the end of its message.
 
 ## Cost

@@ -13,6 +13,7 @@ import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +138,9 @@ final class CommandExecutor {
                                     retainedNumber,
                                     draft.latestCut().number()));
         }
+        Catalog catalog = draft.metadata().catalog();
+        // If the provisional changes commit and affect the relation, the gateway ends the feed.
         return placer.startDataflow(
-                DataflowSpec.createChangeFeed(draft.metadata().catalog(), relationId), startCut);
+                DataflowSpec.createChangeFeed(catalog.revertProvisional(catalog.tableLocks()), relationId), startCut);
     }
 }

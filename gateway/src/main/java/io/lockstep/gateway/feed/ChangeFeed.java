@@ -70,6 +70,9 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
     private long dataflowId = NO_DATAFLOW;
     private long checkedCatalogVersion;
 
+    /** Whether an open transaction has changed the relation. Its commit ends the feed, and its rollback resumes it. */
+    private boolean isSuspended;
+
     /** {@link #NO_CUT} while a cut is partly delivered. */
     private long completedCut = NO_CUT;
 
@@ -211,7 +214,10 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
             return rows;
         }
         Frame frame;
-        while (rows.isEmpty() && (frame = open.subscription().peek()) != null && frame.cut() <= latestCut) {
+        while (!isSuspended
+                && rows.isEmpty()
+                && (frame = open.subscription().peek()) != null
+                && frame.cut() <= latestCut) {
             List<Object[]> frameRows = tryDecodeRows(open.decoder(), frame);
             if (frameRows == null) {
                 break;
@@ -261,9 +267,11 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
     /** Returns the stream, or null until the dataflow appears in {@code metadata}. */
     private @Nullable OpenStream validateAndOpen(ClusterMetadata metadata) {
         Catalog catalog = metadata.catalog();
-        if (catalog.version() != checkedCatalogVersion
-                && !version.matches(RelationVersion.find(catalog, command.relationId()))) {
-            throw new SqlException(RELATION_CHANGED);
+        if (catalog.version() != checkedCatalogVersion) {
+            isSuspended = !isRelationUnchangedIn(catalog);
+            if (isSuspended && !isRelationUnchangedIn(catalog.revertProvisional(catalog.tableLocks()))) {
+                throw new SqlException(RELATION_CHANGED);
+            }
         }
         checkedCatalogVersion = catalog.version();
         Dataflow dataflow = metadata.dataflows().get(dataflowId);
@@ -277,13 +285,18 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
         return stream;
     }
 
+    private boolean isRelationUnchangedIn(Catalog catalog) {
+        return version.matches(RelationVersion.find(catalog, command.relationId()));
+    }
+
     private OpenStream openStream(DataflowDefinition definition, Catalog catalog) {
         if (command.afterCut() != null && definition.startCut().catalogVersion() != catalog.version()) {
             throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "the schema has changed since cut " + command.afterCut())
                     .withHint(SNAPSHOT_HINT);
         }
         if (!version.readsSameStorage(definition.plan())) {
-            // The controller has started the feed during a refill that has been rolled back since.
+            // A controller of the previous release has started the feed during a refill that has been rolled back
+            // since.
             throw new SqlException(RELATION_CHANGED);
         }
         StreamId streamId = StreamId.ofViewPartition(dataflowId, 0, definition.projectorPartitions());

@@ -24,6 +24,8 @@ import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.InvalidDefinition;
@@ -147,6 +149,11 @@ public final class SystemViews {
         List<Integer> sequenceIds = sequences.stream().map(Sequence::id).toList();
         return session.cancellation()
                 .startOperation(() -> session.lane().controller().fetchSequenceCallCounts(sequenceIds))
+                .exceptionallyCompose(failure -> LoopFuture.failedFuture(
+                        Futures.hasSqlState(failure, SqlState.UNDEFINED_TABLE)
+                                ? new SqlException(
+                                        SqlState.SERIALIZATION_FAILURE, "a sequence was dropped concurrently")
+                                : failure))
                 .thenAccept(callCounts -> {
                     for (int i = 0; i < callCounts.length; i++) {
                         Sequence sequence = sequences.get(i);

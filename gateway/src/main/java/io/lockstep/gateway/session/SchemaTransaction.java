@@ -171,6 +171,8 @@ public final class SchemaTransaction implements SchemaParticipant {
                                 ? Privilege.READ
                                 : Privilege.ADMIN));
         commitPreconditions.checkCatalog(catalog);
+        // Without a commit point, nothing else validates them before the rows commit.
+        var _ = catalog.apply(new CatalogChange.Batch(userChanges.listChanges()));
         RowParticipant rows = session.coordinator().rows();
         if (!provisionalChanges.isActive() && !rows.isActive() && !pending.needsRowChecks()) {
             return changesRelations ? pending.publishPermanently(userChanges.listChanges()) : publishUserChanges();

@@ -1,5 +1,6 @@
 package io.lockstep.gateway.session;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.gateway.async.Futures;
@@ -7,7 +8,6 @@ import io.lockstep.gateway.lane.CutWaiters;
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.protocol.cluster.LockId;
-import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -15,6 +15,7 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableLock;
+import io.lockstep.sql.plan.WritePlan;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.UUID;
@@ -89,8 +90,8 @@ public final class TableLocks {
     private @Nullable TableLock findWriteConflict(
             Catalog catalog, List<TableLock> provisionalLocks, ShardCall.Replanner write) {
         try {
-            ShardPlan plan = write.replan(catalog);
-            return findConflict(catalog, lock -> lock.blocksWrite(plan.tableId(), plan.isDelete()));
+            WritePlan plan = requireNonNull(write.replan(catalog).write());
+            return findConflict(catalog, lock -> lock.blocksWrite(catalog, plan));
         } catch (SqlException e) {
             return CommittedSchema.findCause(e, catalog, provisionalLocks, write::replan);
         }

@@ -40,7 +40,7 @@ public final class ShardPlan {
     private final byte[] encoded;
     private final UUID id;
     private final int tableId;
-    private final boolean isDelete;
+    private final @Nullable WritePlan write;
     private final long catalogVersion;
 
     private ShardPlan(Definition definition) {
@@ -48,7 +48,7 @@ public final class ShardPlan {
         this.id = computeId(encoded);
         this.catalogVersion = definition.catalogVersion();
         this.tableId = definition.tables().getFirst().id();
-        this.isDelete = definition.write() instanceof WritePlan.Delete;
+        this.write = definition.write();
     }
 
     public static ShardPlan ofWrite(Catalog catalog, WritePlan write) {
@@ -117,8 +117,9 @@ public final class ShardPlan {
         return tableId;
     }
 
-    public boolean isDelete() {
-        return isDelete;
+    /** Returns null for a query. */
+    public @Nullable WritePlan write() {
+        return write;
     }
 
     UUID id() {

@@ -60,7 +60,7 @@ public record TableLock(
     }
 
     /** Returns whether another session's write to {@code tableId} has to wait. */
-    public boolean blocksWrite(int tableId, boolean isDelete) {
+    boolean blocksWrite(int tableId, boolean isDelete) {
         return tableIds.contains(tableId) || (isDelete && cascadingTableIds.contains(tableId));
     }
 

@@ -252,6 +252,20 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void queuedUpsertIsNotSkippedByAnUncommittedIndex() {
+        ScriptedSession holder = openSession(1);
+        holder.execute("BEGIN", "SELECT * FROM shops WHERE k = 1 FOR UPDATE");
+        other.sendQuery("INSERT INTO shops VALUES (1, 2, 'Ann') ON CONFLICT DO NOTHING RETURNING id");
+        runForSeconds(1);
+        owner.execute("BEGIN", "CREATE UNIQUE INDEX ON shops (k, name)", "TABLE shops");
+        holder.execute("ROLLBACK");
+        runForSeconds(1);
+        owner.execute("ROLLBACK");
+
+        assertThat(other.awaitResult()).isEqualTo("2");
+    }
+
+    @Test
     void newForeignKeyWaitsForTheRefillOfItsParent() {
         other.execute("CREATE TABLE steps (id int PRIMARY KEY, k int)", "INSERT INTO steps VALUES (5, 1)");
         owner.execute("BEGIN", "TRUNCATE migrations", "INSERT INTO migrations VALUES (1, 'new')");

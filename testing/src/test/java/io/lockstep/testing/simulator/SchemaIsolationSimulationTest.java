@@ -210,19 +210,43 @@ class SchemaIsolationSimulationTest {
                 "INSERT INTO prices VALUES (1, 400)",
                 "CREATE MATERIALIZED VIEW price_list AS TABLE prices");
         migrate("BEGIN", "TRUNCATE prices", "INSERT INTO prices VALUES (1, 500)");
-        List<String> rows = new ArrayList<>();
-        SqlClient subscriber = new SqlClient(cluster, 0);
-        subscriber.setCopyListener(rows::add);
-        subscriber.execute(
-                List.of(new SqlClient.Statement("COPY (SUBSCRIBE " + relation + ") TO STDOUT (FORMAT csv)")),
-                TIMEOUT,
-                _ -> {});
+        List<String> rows = subscribe(relation);
         simulation.runFor(Duration.ofSeconds(2));
 
         migrate("ROLLBACK");
 
         simulation.runUntil(() -> !rows.isEmpty(), TIMEOUT);
         assertThat(rows.getFirst()).endsWith(",1,1,400");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            prices     | TRUNCATE prices
+            prices     | ALTER TABLE prices ADD tax int
+            prices     | ALTER TABLE prices RENAME TO costs
+            price_list | DROP TABLE prices CASCADE
+            price_list | CREATE OR REPLACE MATERIALIZED VIEW price_list AS SELECT id, -cents AS cents FROM prices
+            """)
+    void feedOutlastsARollback(String relation, String ddl) {
+        execute(CREATE_PRICES, "CREATE MATERIALIZED VIEW price_list AS TABLE prices");
+        List<String> rows = subscribe(relation);
+        simulation.runUntil(() -> !rows.isEmpty(), TIMEOUT);
+
+        migrate("BEGIN", ddl, "CREATE TABLE mine (id int PRIMARY KEY)", "TABLE mine");
+        simulation.runFor(Duration.ofSeconds(2));
+        migrate("ROLLBACK");
+        execute("INSERT INTO prices VALUES (1, 400)");
+
+        simulation.runUntil(() -> rows.stream().anyMatch(row -> row.endsWith(",1,1,400")), TIMEOUT);
+    }
+
+    @Test
+    void sequenceListOfAnEarlierCutReportsAConflictAfterADrop() {
+        execute(CREATE_PRICES, "CREATE SEQUENCE ids");
+        migrate("BEGIN READ ONLY", "TABLE prices");
+        execute("DROP SEQUENCE ids");
+
+        assertThat(tryMigrate("TABLE lockstep.sequences").sqlState()).isEqualTo("40001");
     }
 
     @Test
@@ -245,6 +269,18 @@ class SchemaIsolationSimulationTest {
                 TIMEOUT,
                 () -> Strings.nullToEmpty(cluster.executeAndWait(0, backup).message()));
         assertThat(cluster.executeSql(0, backup)).containsExactly("1,400,20");
+    }
+
+    /** Returns the list that receives the rows of a feed. */
+    private List<String> subscribe(String relation) {
+        List<String> rows = new ArrayList<>();
+        SqlClient subscriber = new SqlClient(cluster, 0);
+        subscriber.setCopyListener(rows::add);
+        subscriber.execute(
+                List.of(new SqlClient.Statement("COPY (SUBSCRIBE " + relation + ") TO STDOUT (FORMAT csv)")),
+                TIMEOUT,
+                _ -> {});
+        return rows;
     }
 
     /** Commits {@code ddl} with a constraint, and runs until the second check of the rows has failed. */
