@@ -4,16 +4,16 @@ import io.lockstep.testing.simulator.CheckCounts;
 
 /** The conditions that {@link DdlHistory} checks. */
 public enum DdlCheck implements CheckCounts.Check {
-    COMMITTED_DDL(1),
-    ROLLED_BACK_DDL(1),
-    INTERRUPTED_DDL(1),
-    WRITE_OUTCOME(1),
-    DEPENDENCY(1),
-    CONSTRAINT(1),
-    READ(1),
-    SNAPSHOT(1),
-    BACKUP(1),
-    FEED(1);
+    COMMITTED_DDL(1500),
+    ROLLED_BACK_DDL(2600),
+    INTERRUPTED_DDL(350),
+    WRITE_OUTCOME(3900),
+    DEPENDENCY(750),
+    CONSTRAINT(2300),
+    READ(75_000),
+    SNAPSHOT(9000),
+    BACKUP(49_000),
+    FEED(4000);
 
     private final int minCount;
 
