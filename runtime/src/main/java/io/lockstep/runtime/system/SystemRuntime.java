@@ -52,6 +52,8 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     /** File descriptors that clients cannot take from files and peers: this many, or half of a lower limit. */
     private static final long MAX_RESERVED_DESCRIPTORS = 8192;
 
+    private static final int RESERVED_DESCRIPTORS_PER_HANDSHAKE = 8;
+
     /** Client sockets that can get no session, so that a full node can still send refusals and receive cancel requests. */
     private static final int REFUSAL_SOCKET_COUNT = 32;
 
@@ -106,7 +108,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     }
 
     public InetSocketAddress listenForPeers(InetSocketAddress address) throws IOException {
-        return network.listen(address);
+        return network.listen(address, computeReservedDescriptorCount() / RESERVED_DESCRIPTORS_PER_HANDSHAKE);
     }
 
     /** Spreads client connections over {@code lanes}, and calls {@code acceptor} on the loop of each connection. */
@@ -185,9 +187,16 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     }
 
     private static int computeMaxClientSocketCount() {
-        long limit = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+        return Ints.saturatedCast(getDescriptorLimit() - computeReservedDescriptorCount());
+    }
+
+    private static int computeReservedDescriptorCount() {
+        return (int) Math.min(getDescriptorLimit() / 2, MAX_RESERVED_DESCRIPTORS);
+    }
+
+    private static long getDescriptorLimit() {
+        return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
                 .getMaxFileDescriptorCount();
-        return Ints.saturatedCast(limit - Math.min(limit / 2, MAX_RESERVED_DESCRIPTORS));
     }
 
     private long sumLoopCpuNanos() {

@@ -16,7 +16,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PeerNetworkTest {
     private static final String SECRET = "a".repeat(32);
     private static final Address ECHO = new Address(1, 1, 1);
+    private static final int MAX_HANDSHAKE_COUNT = 1024;
 
     record Payload(byte[] bytes) implements Message {}
 
@@ -118,6 +121,32 @@ class PeerNetworkTest {
     @Test
     void refusesPlaintextWhereTlsIsRequired() throws Exception {
         assertThat(callEcho(SECRET, false, true, new Payload(new byte[1]), 2)).isEmpty();
+    }
+
+    @Test
+    void silentConnectionsAreBoundedAndDoNotExcludeAPeer() throws Exception {
+        InetSocketAddress serverAddress = findFreeAddress();
+        List<Socket> sockets = new ArrayList<>();
+        try (SystemRuntime server = startNode(1, serverAddress, SECRET, false);
+                SystemRuntime caller = startNode(0, findFreeAddress(), SECRET, false)) {
+            while (sockets.size() <= MAX_HANDSHAKE_COUNT) {
+                sockets.add(new Socket(serverAddress.getAddress(), serverAddress.getPort()));
+            }
+            // The handshake timeout would close it only after 15 s.
+            sockets.getFirst().setSoTimeout(10_000);
+            assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+
+            CompletableFuture<Message> received = new CompletableFuture<>();
+            server.network().bind(ECHO, (_, message) -> received.complete(message));
+            caller.network().setPeerAddress(1, "127.0.0.1:" + serverAddress.getPort());
+            Endpoint sender = caller.network().bindEphemeral(0, (_, _) -> {});
+            caller.loop(0).execute(() -> sender.send(ECHO, new Payload(new byte[1])));
+            assertThat(received.get(60, SECONDS)).isInstanceOf(Payload.class);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
     }
 
     private Optional<Message> callEcho(

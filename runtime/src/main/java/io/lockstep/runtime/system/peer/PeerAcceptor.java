@@ -25,22 +25,27 @@ final class PeerAcceptor extends SimpleChannelInboundHandler<ByteBuf> {
     private final PeerNetwork network;
     private final PeerSettings settings;
     private final Channel channel;
+    private final PendingHandshakes handshakes;
     private final Cancellable timeout;
     private final byte[] nonce = PeerProtocol.createNonce();
     private boolean hasPreamble;
     private int version;
 
-    private PeerAcceptor(PeerNetwork network, Channel channel) {
+    private PeerAcceptor(PeerNetwork network, Channel channel, PendingHandshakes handshakes) {
         this.network = network;
         this.settings = network.settings();
         this.channel = channel;
+        this.handshakes = handshakes;
         this.timeout = network.loop(0).schedule(PeerProtocol.HANDSHAKE_TIMEOUT_NANOS, () -> Sockets.close(channel));
     }
 
-    static void accept(PeerNetwork network, Channel channel) {
+    static void accept(PeerNetwork network, Channel channel, PendingHandshakes handshakes) {
         channel.pipeline()
-                .addLast(new FixedLengthFrameDecoder(PeerProtocol.PREAMBLE_BYTES), new PeerAcceptor(network, channel));
+                .addLast(
+                        new FixedLengthFrameDecoder(PeerProtocol.PREAMBLE_BYTES),
+                        new PeerAcceptor(network, channel, handshakes));
         var _ = network.loop(0).io().register(channel);
+        handshakes.addChannel(channel);
     }
 
     @Override
@@ -49,6 +54,7 @@ final class PeerAcceptor extends SimpleChannelInboundHandler<ByteBuf> {
             authenticate(PeerProtocol.HELLO_CODEC.decode(ByteBufUtil.getBytes(frame)));
         } else {
             hasPreamble = true;
+            handshakes.markStarted(channel);
             readPreamble(frame);
         }
     }
@@ -99,6 +105,7 @@ final class PeerAcceptor extends SimpleChannelInboundHandler<ByteBuf> {
                 transcript.version(),
                 version);
         timeout.cancel();
+        handshakes.removeChannel(channel);
         // A refused dialer gets the reply too, because it may have to stop.
         byte[] reply = createReply(hello, transcript.dialerId());
         Sockets.send(channel, PeerProtocol.createFrame(channel.alloc(), reply, 0, reply.length));

@@ -77,14 +77,18 @@ public final class PeerNetwork extends AbstractNetwork {
         return settings;
     }
 
-    /** Accepts connections from peers, and returns the bound address. */
-    public InetSocketAddress listen(InetSocketAddress address) throws IOException {
+    /** Accepts connections from peers, of which {@code maxHandshakeCount} may be unauthenticated, and returns the bound address. */
+    public InetSocketAddress listen(InetSocketAddress address, int maxHandshakeCount) throws IOException {
         if (!address.getAddress().isLoopbackAddress()) {
             // Deriving the certificate takes long enough to cause elections if it ran on a loop.
             settings.secret().tlsContexts();
         }
+        PendingHandshakes handshakes = new PendingHandshakes(maxHandshakeCount);
         return Sockets.listen(
-                loops.getFirst(), address, Integer.MAX_VALUE, (channel, _) -> PeerAcceptor.accept(this, channel));
+                loops.getFirst(),
+                address,
+                Integer.MAX_VALUE,
+                (channel, _) -> PeerAcceptor.accept(this, channel, handshakes));
     }
 
     LargeArrays largeArrays() {
