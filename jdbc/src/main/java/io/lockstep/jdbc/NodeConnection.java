@@ -4,9 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
@@ -21,6 +23,9 @@ final class NodeConnection {
 
     private static final long MAX_UNVALIDATED_IDLE_NANOS = MILLISECONDS.toNanos(500);
 
+    /** Orders the commits of different sockets. */
+    private static final AtomicLong COMMIT_NUMBERS = new AtomicLong();
+
     final HostAndPort address;
     final BaseConnection connection;
     private final SharedToken driverToken;
@@ -30,6 +35,8 @@ final class NodeConnection {
     /** The session's token after the application last set it, or null until that has been collected. */
     private @Nullable SessionToken applicationToken = SessionToken.EMPTY;
 
+    private @Nullable String reportedCommitText;
+    private long lastCommitNumber;
     private boolean isRunningStatement;
     private long lastUseNanos = System.nanoTime();
 
@@ -70,6 +77,19 @@ final class NodeConnection {
                 .collectCurrent()
                 .merge(SessionToken.decode(getReportedToken()))
                 .encode();
+    }
+
+    synchronized long getLastCommitNumber() {
+        return lastCommitNumber;
+    }
+
+    /** Returns the cut of the server session's last view read or scan, or 0. */
+    long fetchReadCut() throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet row = statement.executeQuery("SHOW lockstep.read_cut")) {
+            String cut = row.next() ? row.getString(1) : "";
+            return cut.isEmpty() ? 0 : Long.parseLong(cut);
+        }
     }
 
     void markExposed() {
@@ -143,6 +163,10 @@ final class NodeConnection {
         }
         hasTransactionToken &= isInTransaction();
         String commitText = connection.getParameterStatus(COMMIT_TOKEN_PARAMETER);
+        if (!Objects.equals(commitText, reportedCommitText)) {
+            reportedCommitText = commitText;
+            lastCommitNumber = COMMIT_NUMBERS.incrementAndGet();
+        }
         if (applicationToken == null && commitText != null) {
             // The reported token does not tell a commit from a token that the same SQL has set.
             driverToken.mergeReported(SessionToken.decode(commitText), SessionToken.EMPTY);

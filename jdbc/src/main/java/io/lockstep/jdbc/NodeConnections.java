@@ -116,6 +116,10 @@ final class NodeConnections {
         }
     }
 
+    NodeConnection selectPositionSource(String sql, NodeConnection fallback) throws SQLException {
+        return hasSessionState ? fallback : PositionSource.selectNode(sql, connections.values(), fallback);
+    }
+
     /** A write whose outcome a node does not know could still commit after later ones that are routed elsewhere. */
     void closeIfOutcomeUnknown(SQLException failure) throws SQLException {
         if ("08007".equals(failure.getSQLState())) {
@@ -230,6 +234,8 @@ final class NodeConnections {
                     address, SessionToken.decode(opened.getReportedToken()).clusterId())) {
                 throw new SQLException("the node at " + address + " belongs to another cluster", "08001");
             }
+            // Makes the server report commits.
+            opened.setParameter(NodeConnection.TOKEN_PARAMETER, "");
             opened.collectToken();
             connections.put(address, opened);
             return opened;

@@ -194,6 +194,9 @@ final class RoutingStatement extends AbstractInvocationHandler {
         Route route = isRoutable ? topology.findRoute(sql).orElse(null) : null;
         for (int attempt = 1; ; attempt++) {
             NodeConnection node = isStateless ? selectValidNode(route) : baseNode;
+            if (route == null) {
+                node = connections.selectPositionSource(sql, node);
+            }
             connections.checkCluster();
             tokenBeforeAttempt = null;
             Object result;

@@ -226,17 +226,21 @@ class DriverSessionIT {
     }
 
     @Test
-    void commitPositionFollowsRoutedWrites() throws SQLException {
-        Set<String> positions = new HashSet<>();
+    void shownPositionsFollowRoutedStatements() throws SQLException {
+        Set<String> commitPositions = new HashSet<>();
+        Set<String> readPositions = new HashSet<>();
         try (Connection connection = connect(cluster)) {
             for (int i = 0; i < 50; i++) {
                 createWriter("INSERT INTO orders VALUES (?)").insertOrder(connection, ORDER_IDS.incrementAndGet());
-                positions.add(queryValue(connection, "SHOW lockstep.commit_position"));
+                queryByKey(connection, "SELECT id FROM orders WHERE id = ?", i);
+                commitPositions.add(queryValue(connection, "SHOW lockstep.commit_position"));
+                queryByKey(connection, "SELECT * FROM totals WHERE id = ?", i);
+                readPositions.add(queryValue(connection, "SHOW lockstep.read_positions"));
             }
         }
 
-        knownBug.expectIntermittentFailure("distinct positions");
-        assertThat(positions).as("distinct positions").hasSize(50);
+        assertThat(commitPositions).hasSize(50);
+        assertThat(readPositions).hasSize(50);
     }
 
     @Test
@@ -319,6 +323,13 @@ class DriverSessionIT {
             rows.moveToInsertRow();
             rows.updateLong("id", id);
             rows.insertRow();
+        }
+    }
+
+    private static void queryByKey(Connection connection, String sql, long key) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            statement.setLong(1, key);
+            statement.executeQuery();
         }
     }
 
