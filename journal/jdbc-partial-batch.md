@@ -14,6 +14,10 @@ pgjdbc inserts a Sync whenever it estimates 64 kB of pending replies, and each S
 The Lockstep driver runs an auto-commit batch of row statements in a transaction. It does so from two statements on, because pgjdbc also
 divides short batches that return wide rows.
 
+An independent model tester broke the first version. Under `per_key`, the block held every value's lock until its commit, so concurrent batches
+deadlocked, and it limited a batch to 10,000 values. Such batches are left to pgjdbc again, and a long one can divide one value's rows. The
+driver's regular expressions also took a leading comment or a literal such as `'; end'` for other SQL; it now asks pgjdbc's parser.
+
 Stock pgjdbc has no fix on the server: its messages for a divided batch equal those for two batches, and the first must be answered as
 committed before the second arrives.
 
@@ -23,4 +27,4 @@ One more round trip per batch, during which its locks are held. The limits of a 
 
 ## Test
 
-`DriverSessionIT.failedAutoCommitBatchLeavesNoRow`, and the expected failure `stockDriverBatchLeavesNoRow`.
+`DriverSessionIT.failedAutoCommitBatchLeavesNoRow`, `perKeyBatchMayHaveMoreValuesThanATransaction`, and the expected failure `stockDriverBatchLeavesNoRow`.

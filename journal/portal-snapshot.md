@@ -11,7 +11,8 @@ A portal started with its first Execute. PostgreSQL takes the snapshot at Bind.
 ## Fix
 
 A named portal of a plain read starts, and fetches its first page, before any other statement runs and before the end of its request. A Bind
-that its Execute follows directly runs as before. Queries that lock or have side effects still start at Execute.
+that its Execute follows directly runs as before. Queries that lock or have side effects still start at Execute. `BEGIN` and `ROLLBACK`
+start no portal: an independent model tester found that `BEGIN READ ONLY` after a Bind got `25001` otherwise.
 
 ## Cost
 

@@ -37,6 +37,7 @@ final class NodeConnection {
 
     private @Nullable String reportedCommitText;
     private long lastCommitNumber;
+    private @Nullable String atomicity;
     private boolean isRunningStatement;
     private long lastUseNanos = System.nanoTime();
 
@@ -85,10 +86,26 @@ final class NodeConnection {
 
     /** Returns the cut of the server session's last view read or scan, or 0. */
     long fetchReadCut() throws SQLException {
+        String cut = fetchParameter("lockstep.read_cut");
+        return cut.isEmpty() ? 0 : Long.parseLong(cut);
+    }
+
+    /** Must not be called in a transaction, whose end could change the setting. */
+    boolean isPerKey() throws SQLException {
+        if (atomicity == null) {
+            atomicity = fetchParameter("lockstep.atomicity");
+        }
+        return atomicity.equals("per_key");
+    }
+
+    void forgetSettings() {
+        atomicity = null;
+    }
+
+    private String fetchParameter(String name) throws SQLException {
         try (Statement statement = connection.createStatement();
-                ResultSet row = statement.executeQuery("SHOW lockstep.read_cut")) {
-            String cut = row.next() ? row.getString(1) : "";
-            return cut.isEmpty() ? 0 : Long.parseLong(cut);
+                ResultSet row = statement.executeQuery("SHOW " + name)) {
+            return row.next() ? row.getString(1) : "";
         }
     }
 

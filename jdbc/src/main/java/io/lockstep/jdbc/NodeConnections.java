@@ -102,6 +102,7 @@ final class NodeConnections {
     void markSessionState() {
         hasSessionState = true;
         primary.forgetSentTokens();
+        primary.forgetSettings();
     }
 
     /** Returns a connection to one of {@code nodeIds}, or else {@code fallback}. */

@@ -36,9 +36,6 @@ final class RoutingConnection extends AbstractInvocationHandler {
             case "close", "abort" -> connections.closeAll(call);
             case "setAutoCommit" -> connections.setAutoCommit(Boolean.TRUE.equals(arguments[0]));
             case "unwrap" -> {
-                if (call.isUnwrappingTo(proxy)) {
-                    return proxy;
-                }
                 connections.changePinCount(1);
                 connections.getPrimary().markExposed();
                 return ((Class<?>) requireNonNull(arguments[0])).isAssignableFrom(BaseConnection.class)

@@ -123,7 +123,7 @@ final class RoutingStatement extends AbstractInvocationHandler {
             String sql = String.valueOf(call.arguments()[0]);
             detectSessionState(sql);
             batchSetsToken |= SETS_TOKEN.matcher(sql).find();
-            batchNeedsAutoCommit |= needsAutoCommit(sql);
+            batchNeedsAutoCommit |= !AtomicBatch.accepts(sql);
         }
         if (name.equals("unwrap")) {
             baseNode.markExposed();
@@ -171,19 +171,17 @@ final class RoutingStatement extends AbstractInvocationHandler {
         }
     }
 
-    /** Other statements, such as DDL, may end a transaction or refuse to run in a block. */
-    private static boolean needsAutoCommit(String sql) {
-        return !StatementRecording.accessesRows(sql)
-                || CONTROLS_TRANSACTION.matcher(sql).find();
-    }
-
     private boolean needsAtomicBatch(NodeConnection node, Invocation call) throws SQLException {
         return call.getName().endsWith("Batch")
                 && recording.getBatchSize() > 1
                 && node.connection.getAutoCommit()
                 && !node.isInTransaction()
                 && !batchNeedsAutoCommit
-                && (recording.getSql().isEmpty() || !needsAutoCommit(recording.getSql()));
+                && (recording.getSql().isEmpty() || AtomicBatch.accepts(recording.getSql()))
+                // pgjdbc would begin a read-only transaction, although it permits writes in auto-commit mode.
+                && !node.connection.isReadOnly()
+                // A block would commit its values separately too, but limit their count and deadlock on their locks.
+                && !node.isPerKey();
     }
 
     private Object execute(Invocation call) throws SQLException {

@@ -93,11 +93,9 @@ final class StatementRecording {
 
     /** Returns false if generated keys or result set options were requested, which apply to every part of the SQL. */
     boolean acceptsTokenPrefix() {
-        return creation.arguments().length == 1 && isRepeatable() && accessesRows(getSql());
-    }
-
-    static boolean accessesRows(String sql) {
-        return ACCESSES_ROWS.matcher(sql).lookingAt();
+        return creation.arguments().length == 1
+                && isRepeatable()
+                && ACCESSES_ROWS.matcher(getSql()).lookingAt();
     }
 
     int getBatchSize() {

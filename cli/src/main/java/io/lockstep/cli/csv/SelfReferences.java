@@ -31,7 +31,9 @@ record SelfReferences(Table table, List<ForeignKey> foreignKeys) {
         int startIndex = 0;
         for (int index = 0; index < rows.size(); index++) {
             Object[] values = converter.convert(rows.get(index));
-            if (remoteKeys.stream().anyMatch(key -> uncommittedKeys.contains(encodeKey(values, key.columns())))) {
+            if (remoteKeys.stream()
+                    .anyMatch(key -> !hasSameShardKey(values, key)
+                            && uncommittedKeys.contains(encodeKey(values, key.columns())))) {
                 parts.add(rows.subList(startIndex, index));
                 startIndex = index;
                 uncommittedKeys.clear();
@@ -42,6 +44,11 @@ record SelfReferences(Table table, List<ForeignKey> foreignKeys) {
         }
         parts.add(rows.subList(startIndex, rows.size()));
         return parts;
+    }
+
+    private boolean hasSameShardKey(Object[] values, ForeignKey key) {
+        return encodeKey(values, key.columns().subList(0, 1))
+                .equals(encodeKey(values, List.of(table.getShardKeyColumn())));
     }
 
     private static ByteKey encodeKey(Object[] values, List<Integer> columns) {

@@ -117,6 +117,12 @@ public final class StatementExecutor {
      * rows as of its Bind.
      */
     public LoopFuture<Void> startBoundPortals(@Nullable Portal nextPortal) {
+        if (nextPortal != null
+                && nextPortal.statement().compiled().command() instanceof SessionCommand command
+                && (command instanceof SessionCommand.Begin || command instanceof SessionCommand.Rollback)) {
+            // Neither changes what a portal reads, and an earlier read could make them fail.
+            return LoopFuture.DONE;
+        }
         Iterator<Portal> portals = registry.takeUnstartedPortals().iterator();
         return Futures.repeatWhile(
                 () -> portals.hasNext() && !session.coordinator().isFailed(), () -> {

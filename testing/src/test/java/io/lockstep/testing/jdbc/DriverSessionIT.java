@@ -110,7 +110,8 @@ class DriverSessionIT {
     void failedAutoCommitBatchLeavesNoRow() throws Exception {
         cluster.execute("CREATE TABLE lines (k int, i int CHECK (i < 300), PRIMARY KEY (k, i))");
         try (Connection connection = connect(cluster);
-                PreparedStatement insert = connection.prepareStatement("INSERT INTO lines VALUES (1, ?)")) {
+                PreparedStatement insert = connection.prepareStatement(
+                        "-- A comment\nINSERT INTO lines VALUES (1, ? + 0 * length('; end'))")) {
             for (int i = 1; i <= 300; i++) {
                 insert.setInt(1, i);
                 insert.addBatch();
@@ -129,6 +130,22 @@ class DriverSessionIT {
                 assertThat(queryValue(other, "SELECT count(*) FROM lines WHERE k = 1"))
                         .isEqualTo("300");
             }
+        }
+    }
+
+    @Test
+    void perKeyBatchMayHaveMoreValuesThanATransaction() throws Exception {
+        cluster.execute("CREATE TABLE visitors (id int PRIMARY KEY)");
+        try (Connection connection = connect(cluster);
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO visitors VALUES (?)")) {
+            new SqlSession(connection).execute("SET lockstep.atomicity = 'per_key'");
+            for (int id = 0; id < 12_000; id++) {
+                insert.setInt(1, id);
+                insert.addBatch();
+            }
+
+            assertThat(insert.executeBatch()).hasSize(12_000).containsOnly(1);
+            assertThat(connection.unwrap(Connection.class)).isInstanceOf(PGConnection.class);
         }
     }
 

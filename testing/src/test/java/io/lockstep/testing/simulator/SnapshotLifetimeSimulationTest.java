@@ -64,6 +64,21 @@ class SnapshotLifetimeSimulationTest extends ScriptedSimulationBase {
         assertThat(result).isEqualTo("1");
     }
 
+    @Test
+    void boundPortalJoinsAReadOnlyTransaction() {
+        session.execute("INSERT INTO orders VALUES (1)");
+        session.sendMessages(new FrontendMessages()
+                .addParse("query", "SELECT id FROM orders")
+                .addBind("portal", "query")
+                .addParse("begin", "BEGIN READ ONLY")
+                .addBind("", "begin")
+                .addExecute("", 0)
+                .addExecute("portal", 0)
+                .addSync());
+
+        assertThat(session.awaitResult()).isEqualTo("1");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"REFRESH MATERIALIZED VIEW order_list", "ALTER SYSTEM SET view_partitions = 2"})
     void readOnlyTransactionOutlivesARebuild(String rebuild) {

@@ -217,6 +217,16 @@ class ImportIT {
                 .contains("Imported 30000 rows");
     }
 
+    @Test
+    void loadsAForwardReferenceUnderOneShardKeyValue() throws IOException, SQLException {
+        cluster.execute("CREATE TABLE pages (site int, id int, next_site int, next_id int, PRIMARY KEY (site, id),"
+                + " FOREIGN KEY (next_site, next_id) REFERENCES pages)");
+        Path file = Files.writeString(
+                directory.resolve("pages.csv"), "site,id,next_site,next_id\n1,1,1,3\n1,2,1,1\n1,3,,\n");
+
+        assertThat(runImport("pages", file).output()).contains("Imported 3 rows");
+    }
+
     private static Commands.Result runImport(String table, Path file) {
         return Commands.runLockstep("import", "--url", cluster.getUrl(0, 1, 2), table, file.toString());
     }
