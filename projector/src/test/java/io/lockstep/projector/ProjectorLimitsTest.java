@@ -19,6 +19,7 @@ import io.lockstep.storage.StorageException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,6 +42,41 @@ class ProjectorLimitsTest {
             "SELECT id, label FROM a ORDER BY label DESC, id LIMIT 3 OFFSET 1");
 
     private final ProjectorFixture fixture = new ProjectorFixture(1, MEMORY_BYTES);
+
+    /** Stages wait for each other's writes, so most would otherwise hold a row that no pool counts. */
+    @Test
+    void computedRowsCountUntilTheyAreUsed() {
+        int viewCount = 12;
+        int rowBytes = 5 << 20;
+        for (int i = 0; i < viewCount; i++) {
+            fixture.createView("SELECT id, repeat(label, ref::int) FROM a", false, 1, 1);
+        }
+        fixture.publishCutAndAwaitViews();
+        AtomicInteger sentRowCount = new AtomicInteger();
+        fixture.simulation.network().setInterceptor((_, _, message) -> {
+            if (message instanceof StreamMessage.Frames batch
+                    && batch.frames().stream().anyMatch(frame -> frame.payload().length >= rowBytes)) {
+                sentRowCount.incrementAndGet();
+            }
+            return message;
+        });
+        BooleanSupplier isMemoryReserved = () -> ProjectorFixture.PROJECTOR_NODE_IDS.stream()
+                .anyMatch(nodeId -> fixture.simulation
+                                .node(nodeId)
+                                .process()
+                                .loop(0)
+                                .computationMemory()
+                                .getReservedBytes()
+                        > 0);
+
+        fixture.upsertRow("a", 1, (long) rowBytes, null, "x");
+        fixture.publishCut();
+        fixture.simulation.runUntil(isMemoryReserved, Duration.ofMinutes(1));
+        fixture.simulation.runUntil(() -> !isMemoryReserved.getAsBoolean(), Duration.ofMinutes(1));
+
+        assertThat(sentRowCount).hasValueGreaterThan(viewCount / 2);
+        fixture.assertViewsAreExact();
+    }
 
     @Test
     void wideRowsStayExactThroughSpillsAndCrashesAndReleaseTheirMemory() {

@@ -47,11 +47,13 @@ public final class DataflowCompiler {
     private final IndexLayout layout;
     private final int partitionCount;
     private final int viewPartitionCount;
+    private final boolean truncatesLongKeys;
     private final FragmentBuilder builder;
     private final PlanCompiler plans;
 
     private DataflowCompiler(DataflowDefinition definition) {
         layout = definition.planLayout();
+        truncatesLongKeys = definition.truncatesLongKeys();
         partitionCount = definition.projectorPartitions();
         viewPartitionCount = definition.viewPartitions();
         builder = new FragmentBuilder(definition);
@@ -110,6 +112,7 @@ public final class DataflowCompiler {
                 input.source().apply(resources),
                 input.bindAllToSource(layout.spine().expressions()),
                 layout.keys(),
+                truncatesLongKeys,
                 viewPartition,
                 sink);
     }

@@ -30,6 +30,7 @@ public final class SpineEncoder extends Operator {
     private final Projection keys;
 
     private final KeyEncoder keyEncoder;
+    private final boolean truncatesLongKeys;
     private final ToIntFunction<PackedRow> viewPartition;
     private final Consumer<EncodedChange> sink;
     private final EncodedChange change = new EncodedChange();
@@ -44,9 +45,11 @@ public final class SpineEncoder extends Operator {
             Operator input,
             List<Expression> columns,
             List<SortKey> indexKeys,
+            boolean truncatesLongKeys,
             ToIntFunction<PackedRow> viewPartition,
             Consumer<EncodedChange> sink) {
         this.sink = sink;
+        this.truncatesLongKeys = truncatesLongKeys;
         this.evaluation = new RowEvaluation<>(context, this::computeSpineRow);
         this.context = context;
         this.input = input;
@@ -96,13 +99,12 @@ public final class SpineEncoder extends Operator {
     private void sendRow(@Nullable SqlError error) {
         PackedRow row = spineRow.row();
         context.checkValueSize("a row of the view", row.length());
+        int partition = viewPartition.applyAsInt(row);
         change.reset(
-                viewPartition.applyAsInt(row),
-                error == null ? ChangeFormat.SPINE_CHANNEL : ChangeFormat.ERROR_CHANNEL,
-                input.weight());
+                partition, error == null ? ChangeFormat.SPINE_CHANNEL : ChangeFormat.ERROR_CHANNEL, input.weight());
         keyEncoder.writeKey(change.key(), row);
         if (change.key().size() > ChangeFormat.MAX_KEY_BYTES) {
-            context.emitLongKeyError(input.weight());
+            sendLongKeyError(partition);
             return;
         }
         if (error == null) {
@@ -110,6 +112,19 @@ public final class SpineEncoder extends Operator {
         } else {
             change.setValue(ChangeFormat.ERROR_CODEC.encode(error));
         }
+        sink.accept(change);
+    }
+
+    /** The truncated key sorts next to the whole one, so reads of other ranges succeed. */
+    private void sendLongKeyError(int partition) {
+        if (!truncatesLongKeys) {
+            context.emitLongKeyError(input.weight());
+            return;
+        }
+        // A reset keeps the bytes of the key.
+        change.reset(partition, ChangeFormat.ERROR_CHANNEL, input.weight());
+        change.key().setSize(ChangeFormat.MAX_KEY_BYTES);
+        change.setValue(ChangeFormat.ERROR_CODEC.encode(StepContext.KEY_TOO_LONG));
         sink.accept(change);
     }
 

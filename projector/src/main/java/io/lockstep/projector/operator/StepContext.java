@@ -4,11 +4,18 @@ import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** What the operators of a stage need from their scheduler. */
 public interface StepContext {
+    SqlError KEY_TOO_LONG = new SqlError(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "an index key or join key of the view exceeds the limit of " + ChangeFormat.MAX_KEY_BYTES
+                            + " bytes")
+            .withHint("A view without a declared index is indexed by its first column.");
+
     /** Counts one unit of work, and returns true if the operator must return {@code PENDING} instead of doing it. */
     boolean shouldYield();
 

@@ -15,15 +15,14 @@ import io.lockstep.projector.state.StoreUpdate;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.MergedCuts;
-import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.runtime.work.Computation;
 import io.lockstep.runtime.work.TaskOwner;
 import io.lockstep.runtime.work.TaskTracker;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,11 +37,6 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     private static final int MAX_WORK_PER_SLICE = 8192;
     private static final int WORK_PER_CLOCK_READ = 32;
     private static final int MAX_BYTES_PER_SLICE = 1 << 20;
-    private static final SqlError KEY_TOO_LONG = new SqlError(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "an index key or join key of the view exceeds the limit of " + ChangeFormat.MAX_KEY_BYTES
-                            + " bytes")
-            .withHint("A view without a declared index is indexed by its first column.");
 
     /** Why a slice ended. */
     enum Outcome {
@@ -87,6 +81,9 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     /** Operators wait for each computation, so there is at most one. */
     private Cancellable computation = Cancellable.NONE;
 
+    /** Counts the result of a computation until a slice has used it, since every stage may be waiting with one. */
+    private final MemoryReservation resultMemory;
+
     private @Nullable Throwable computationFailure;
     private long countedBytes;
     private long sliceEndBytes;
@@ -109,6 +106,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         this.startCut = startCut;
         this.services = services;
         this.onFailure = onFailure;
+        resultMemory = services.scheduler().getLoop().computationMemory().createReservation();
         StageCheckpoint stored = StageCheckpoint.read(services.store(), id);
         StageCheckpoint checkpoint = stored != null ? stored : StageCheckpoint.createInitial(startCut);
         completedCut = checkpoint.completedCut();
@@ -186,6 +184,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     public void close() {
         services.scheduler().remove(this);
         computation.cancel();
+        resultMemory.release();
         inputs.forEach(StageInput::close);
         checkpointer.close();
         output.close();
@@ -247,8 +246,12 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     @Override
     public <T> void startComputation(Supplier<T> work, Consumer<T> onSuccess, Consumer<SqlException> onError) {
         computationStartNanos = services.scheduler().getLoop().nowNanos();
-        computation = Computation.start(
-                services.scheduler().getLoop(), work, onSuccess.andThen(_ -> finishComputation()), failure -> {
+        computation = Computation.startRetainingMemory(
+                services.scheduler().getLoop(),
+                resultMemory,
+                work,
+                onSuccess.andThen(_ -> finishComputation()),
+                failure -> {
                     if (failure instanceof SqlException error) {
                         onError.accept(error);
                     } else {
@@ -436,6 +439,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
             countValue("an exchanged row", root.row().length());
             output.writeRow(root.row(), root.weight());
         }
+        resultMemory.release();
         return result == Operator.PollResult.END;
     }
 

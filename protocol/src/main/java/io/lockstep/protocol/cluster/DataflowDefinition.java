@@ -80,6 +80,11 @@ public record DataflowDefinition(
         return compilerVersion >= 3;
     }
 
+    /** Returns whether the error of an index key that is too long has a prefix of that key, instead of failing every read. */
+    public boolean truncatesLongKeys() {
+        return compilerVersion >= 4;
+    }
+
     public IndexLayout planLayout() {
         return planLayout(compilerVersion);
     }

@@ -34,11 +34,13 @@ public final class Computation<T> implements Cancellable {
     private volatile boolean isCancelled;
     private @Nullable Cancellable memoryRequest;
     private Cancellable keepAlive = Cancellable.NONE;
+    private @Nullable MemoryReservation resultMemory;
 
     // The compute thread uses these during an attempt, and the loop between attempts.
     private MemoryReservation memory;
     private @Nullable ComputeThread thread;
     private long requiredBytes;
+    private boolean hasSucceeded;
 
     private Computation(EventLoop loop, Supplier<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
         this.loop = loop;
@@ -58,6 +60,23 @@ public final class Computation<T> implements Cancellable {
     public static <T> Cancellable start(
             EventLoop loop, Supplier<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
         Computation<T> computation = new Computation<>(loop, work, onSuccess, onFailure);
+        computation.startAttempt();
+        return computation;
+    }
+
+    /**
+     * Like {@link #start}, for a result that may wait before it is used. Unless the work fails or is cancelled, its reserved bytes move to
+     * {@code resultMemory}, a reservation of {@link EventLoop#computationMemory} that the caller must release without
+     * waiting for another computation.
+     */
+    public static <T> Cancellable startRetainingMemory(
+            EventLoop loop,
+            MemoryReservation resultMemory,
+            Supplier<T> work,
+            Consumer<T> onSuccess,
+            Consumer<Throwable> onFailure) {
+        Computation<T> computation = new Computation<>(loop, work, onSuccess, onFailure);
+        computation.resultMemory = resultMemory;
         computation.startAttempt();
         return computation;
     }
@@ -115,6 +134,9 @@ public final class Computation<T> implements Cancellable {
 
     private void startAttempt() {
         loop.runOnComputeThread(this::runAttempt, completion -> {
+            if (resultMemory != null && hasSucceeded && !isCancelled) {
+                resultMemory.forceGrow(memory.getReservedBytes());
+            }
             memory.release();
             completion.run();
         });
@@ -126,6 +148,7 @@ public final class Computation<T> implements Cancellable {
         try {
             throwIfCancelled();
             T result = WorkMeter.runWithNewMeter(this, work);
+            hasSucceeded = true;
             return () -> finish(onSuccess, result);
         } catch (WorkInterruption _) {
             return this::onInterrupted;

@@ -6,6 +6,7 @@ import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.simulation.SimulatedNetwork;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,18 +139,45 @@ class ViewEvaluationSimulationTest extends ScriptedSimulationBase {
                 .containsOnly("customer-2");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ASC", "DESC"})
+    void longIndexKeyFailsOnlyTheReadsOfItsRow(String direction) {
+        session.execute(
+                "ALTER SYSTEM SET view_partitions = 2",
+                "ALTER SYSTEM SET projector_partitions = 2",
+                "CREATE TABLE documents (id int PRIMARY KEY, size int)",
+                "CREATE MATERIALIZED VIEW bodies AS SELECT repeat('x', size) AS body, id FROM documents",
+                "CREATE INDEX ON bodies (body " + direction + ")",
+                "INSERT INTO documents VALUES (1, 1)",
+                "INSERT INTO documents VALUES (2, 5000000)");
+
+        assertThat(session.query("SELECT id FROM bodies WHERE body = 'x'")).isEqualTo("1");
+        assertThat(session.query("SELECT id FROM bodies WHERE body < 'xx'")).isEqualTo("1");
+        assertThat(List.of(
+                        "true",
+                        "body > 'x'",
+                        "body = repeat('x', 5000000)",
+                        "body > repeat('x', 4500000)",
+                        "body < repeat('x', 6000000)"))
+                .map(condition -> session.query("SELECT id FROM bodies WHERE " + condition))
+                .containsOnly("ERROR 54000");
+        session.execute("UPDATE documents SET size = 2 WHERE id = 2");
+        assertThat(session.query("SELECT count(*) FROM bodies")).isEqualTo("2");
+    }
+
     @Test
     void acceptedRowDoesNotBlockAView() {
         session.execute(
                 "CREATE TABLE documents (id int PRIMARY KEY, size int)",
-                "CREATE MATERIALIZED VIEW bodies AS SELECT repeat('x', size) AS body, id FROM documents",
+                "CREATE MATERIALIZED VIEW bodies AS SELECT id, repeat('x', size) AS body FROM documents",
                 "INSERT INTO documents VALUES (1, 1)");
-        // The index key of this row exceeds its limit, so the write may be refused.
-        session.query("INSERT INTO documents VALUES (2, 5000000)");
+        // This row of the view exceeds what a projector may hold, so the write may be refused.
+        session.query("INSERT INTO documents VALUES (2, 18000000)");
+        session.execute("INSERT INTO documents VALUES (3, 1)");
         runForSeconds(30);
-        String result = session.query("SELECT id FROM bodies WHERE body = 'x'");
+        String result = session.query("SELECT count(*) FROM bodies WHERE id = 3");
 
-        knownBug.expectFailure("ERROR 54000");
+        knownBug.expectFailure("ERROR 53200");
         assertThat(result).isEqualTo("1");
     }
 

@@ -311,8 +311,18 @@ final class PageScanner {
     private void checkErrors(IndexTables tables, byte[] from, byte @Nullable [] to, long cut) {
         if (tables.mayHaveErrors()) {
             throwFirstError(tables.getPartitionErrors(), EMPTY, null, cut);
-            throwFirstError(tables.getRangeErrors(), from, to, cut);
+            // The error of a key that is too long has only its prefix, so the range must include that of a longer
+            // bound.
+            throwFirstError(
+                    tables.getRangeErrors(),
+                    truncateKey(from),
+                    to != null && to.length > ChangeFormat.MAX_KEY_BYTES ? KeyCodec.prefixEnd(truncateKey(to)) : to,
+                    cut);
         }
+    }
+
+    private static byte[] truncateKey(byte[] key) {
+        return key.length > ChangeFormat.MAX_KEY_BYTES ? Arrays.copyOf(key, ChangeFormat.MAX_KEY_BYTES) : key;
     }
 
     private void throwFirstError(SortedTable errors, byte[] from, byte @Nullable [] to, long cut) {
