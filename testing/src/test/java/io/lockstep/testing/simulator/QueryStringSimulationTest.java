@@ -89,6 +89,31 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void failedScriptKeepsTheRowsThatItMovedAfterADrop() {
+        session.execute("CREATE TABLE archive (id int PRIMARY KEY)", "INSERT INTO orders VALUES (1)");
+        assertThat(session.query("""
+                TRUNCATE archive; INSERT INTO archive SELECT id FROM orders WHERE id = 1; DELETE FROM orders WHERE id = 1;
+                CREATE SEQUENCE ids; INSERT INTO orders VALUES (2); SELECT 1/0""")).startsWith("ERROR");
+        int copyCount =
+                session.queryInt("SELECT count(*) FROM orders") + session.queryInt("SELECT count(*) FROM archive");
+
+        knownBug.expectFailure("but was: 0");
+        assertThat(copyCount).isEqualTo(1);
+    }
+
+    @Test
+    void errorRollsBackAWriteBeforeDdlAndAViewRead() {
+        assertThat(
+                        session.query(
+                                "INSERT INTO orders VALUES (1); CREATE MATERIALIZED VIEW ids AS TABLE orders; TABLE ids; SELECT 1/0"))
+                .isEqualTo("ERROR 22012");
+        int rowCount = session.queryInt("SELECT count(*) FROM orders");
+
+        knownBug.expectFailure("but was: 1");
+        assertThat(rowCount).isEqualTo(0);
+    }
+
+    @Test
     void ddlBeforeABlockDoesNotRestrictIt() {
         session.execute(
                 "CREATE SEQUENCE ids; BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO orders VALUES (0); COMMIT",
