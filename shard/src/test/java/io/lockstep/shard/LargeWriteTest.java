@@ -6,6 +6,7 @@ import io.lockstep.protocol.shard.ChangeStreamClient;
 import io.lockstep.protocol.shard.ChangeSubscription;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardTransaction;
+import io.lockstep.simulation.SimulatedDisk;
 import io.lockstep.sql.SqlState;
 import io.lockstep.storage.KeyCodec;
 import java.time.Duration;
@@ -54,6 +55,37 @@ class LargeWriteTest {
                                 .getPool()
                                 .getReservedBytes()
                         == 0);
+    }
+
+    @Test
+    void uncommittedEntriesAreBoundedWhileBothFollowersStall() {
+        cluster.commit(0, "INSERT INTO documents VALUES (0, 0, '')");
+        cluster.awaitCut();
+        int leaderId = cluster.getLeaderId(0);
+        SimulatedDisk leaderDisk = cluster.simulation.node(leaderId).disk();
+        long initialBytes = leaderDisk.writtenBytes();
+        // The followers still answer heartbeats, but sync nothing.
+        ShardCluster.NODE_IDS.stream()
+                .filter(nodeId -> nodeId != leaderId)
+                .forEach(nodeId -> cluster.simulation.node(nodeId).setMaxBlockingTime(Duration.ofMinutes(1)));
+        List<ShardResult> results = new ArrayList<>();
+        for (int id = 1; id <= 500; id++) {
+            var statements = cluster.prepareAll("INSERT INTO documents VALUES (0, " + id + ", repeat('x', 50000))");
+            cluster.clientRuntime
+                    .loop(0)
+                    .execute(() -> cluster.submitTransaction(
+                            KeyCodec.encodeValue(0L), statements, ShardCluster.OPTIONS, results::add));
+            cluster.simulation.runFor(Duration.ofMillis(1));
+        }
+
+        // The whole role has 16 MiB.
+        assertThat(leaderDisk.writtenBytes() - initialBytes).isLessThan(8 << 20);
+        assertThat(results)
+                .isNotEmpty()
+                .allMatch(result -> result.error().sqlState().equals(SqlState.INSUFFICIENT_RESOURCES));
+        ShardCluster.NODE_IDS.forEach(nodeId -> cluster.simulation.node(nodeId).clearDiskFaults());
+        cluster.simulation.runFor(Duration.ofMinutes(2));
+        cluster.commit(0, "INSERT INTO documents VALUES (0, -1, '')");
     }
 
     @Test

@@ -33,6 +33,8 @@ final class LeaderLog {
     /** A proposal whose rows count against {@link LeaderServices#writeSets} until it is applied. */
     private record LargeProposal(long index, long heapBytes) {}
 
+    private record SmallRequestProposal(long index, long byteCount) {}
+
     private final LeaderServices services;
     private final ReplicatedGroup group;
     private final AppliedState state;
@@ -41,6 +43,7 @@ final class LeaderLog {
     private final Queue<Waiter> commitWaiters = new ArrayDeque<>();
     private final Queue<Waiter> readWaiters = new ArrayDeque<>();
     private final Queue<LargeProposal> largeProposals = new ArrayDeque<>();
+    private final Queue<SmallRequestProposal> smallRequestProposals = new ArrayDeque<>();
     private final Map<ActiveRequest, MemoryReservation> resultMemory = new LinkedHashMap<>();
     private long catalogVersion;
     private boolean closed;
@@ -83,6 +86,23 @@ final class LeaderLog {
         writeSet.rollbackTo(0);
         rows.addProposal(index, payload);
         return index;
+    }
+
+    /** Makes the last proposal, which has {@code index}, count against the admission of writes until it is applied. */
+    void chargeProposal(long index, ActiveRequest request) {
+        // The size of a large request already counts, and a larger execution has reserved its memory.
+        if (!request.isLarge()) {
+            long byteCount = Math.min(group.getEntryBytes(index), LargeExecution.computeUnreservedBytes(request));
+            services.smallRequestProposalBytes += byteCount;
+            smallRequestProposals.add(new SmallRequestProposal(index, byteCount));
+        }
+    }
+
+    private void releaseProposalsThrough(long index) {
+        while (!smallRequestProposals.isEmpty()
+                && smallRequestProposals.element().index() <= index) {
+            services.smallRequestProposalBytes -= smallRequestProposals.remove().byteCount();
+        }
     }
 
     /** Runs {@code onCommitted} once the last proposal, which has {@code index}, is applied. */
@@ -179,6 +199,7 @@ final class LeaderLog {
         while (!largeProposals.isEmpty() && largeProposals.element().index() <= state.appliedIndex()) {
             services.writeSets.release(largeProposals.remove().heapBytes());
         }
+        releaseProposalsThrough(state.appliedIndex());
         notifyWaiters(commitWaiters);
         notifyWaiters(readWaiters);
     }
@@ -198,6 +219,7 @@ final class LeaderLog {
         costlyRequests.close();
         largeProposals.forEach(proposal -> services.writeSets.release(proposal.heapBytes()));
         largeProposals.clear();
+        releaseProposalsThrough(Long.MAX_VALUE);
         resultMemory.values().forEach(MemoryReservation::release);
         resultMemory.clear();
     }

@@ -61,6 +61,9 @@ public final class LeaderServices {
     int offLoopRequestCount;
     private long activeRequestBytes;
 
+    /** The unapplied entries of small requests, which may write rows far larger than themselves. */
+    long smallRequestProposalBytes;
+
     /** What the small open transactions of this lane hold in {@link #openTransactions}. */
     long smallTransactionBytes;
 
@@ -158,7 +161,8 @@ public final class LeaderServices {
     boolean hasCapacity(ActiveRequest request) {
         return activeRequestBytes < memoryBytes / (request.isLarge() ? 6 : 3)
                 && offLoopRequestCount < MAX_OFF_LOOP_REQUESTS
-                && (!request.takesLocks() || replication.hasWriteCapacity())
+                && (!request.takesLocks()
+                        || (replication.hasWriteCapacity() && smallRequestProposalBytes < memoryBytes / 3))
                 && !(request.isLarge() && writeSets.getReservedBytes() > getMaxWriteSetHeapBytes());
     }
 

@@ -294,6 +294,7 @@ final class TransactionStep {
                 transaction,
                 new RequestRecord(message.clientId(), message.sequence(), message.lowestPendingSequence()),
                 ActiveRequest.isKeptForRetry(results) ? results : null);
+        context.log.chargeProposal(index, request);
         context.log.awaitCommit(index, () -> {
             context.services.commitCounter.increment();
             respond(new ShardResult(context.shardId, index, true, results, null));
