@@ -20,3 +20,10 @@ copies at once. Only a missing, unreadable or undecodable file counts. The `iden
 
 RocksDB may queue such a flush by itself, and its Java binding has no `Resume`. So a store that has not resumed after two minutes with free
 space still ends the node.
+
+That exit did not show in 30 cycles of filling and freeing a real file system under ingestions, batches and concurrent flushes; each store
+resumed within 4 s. It is not ruled out, and reopening the store instead would lose its memtables under a running node.
+
+**A disk quota.** RocksDB does not take `EDQUOT` for a full disk. With that error injected into its writes, an ingestion and a flush each
+failed at once, which ends the node. The store opened again once the error was lifted, so a node does not stop for good. This is not fixed:
+after a failed flush RocksDB never resumes, and the free space that the file system reports need not reflect a quota.

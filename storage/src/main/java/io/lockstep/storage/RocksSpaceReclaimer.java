@@ -11,6 +11,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -44,6 +45,10 @@ final class RocksSpaceReclaimer {
                 || hasSnapshots()
                 || directory.toFile().getUsableSpace() < MIN_USABLE_BYTES_FOR_FLUSH) {
             return;
+        }
+        // This fails while the store waits for space. A flush at that time could keep it from ever resuming.
+        try (WriteBatch emptyBatch = new WriteBatch()) {
+            database.write(writeOptions, emptyBatch);
         }
         deleteDeadFiles();
         synchronized (COMPACTION_LOCK) {
