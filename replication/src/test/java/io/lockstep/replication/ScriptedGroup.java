@@ -278,6 +278,11 @@ final class ScriptedGroup {
         }
 
         @Override
+        public boolean isReceivingSlowly(int senderId) {
+            return false;
+        }
+
+        @Override
         public void onHandoverRequired(int successorId) {
             onSuccessorChosen(successorId);
         }

@@ -2,12 +2,17 @@ package io.lockstep.runtime;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The endpoints of one process and the delivery among them. A subclass adds the transport to other nodes. */
 public abstract class AbstractNetwork implements Network {
+    /** Covers a TCP retransmission. */
+    private static final long TRANSFER_PROGRESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+    private final Map<Integer, Long> transferProgressNanosByNodeId = new ConcurrentHashMap<>();
     private final int nodeId;
     private final PeerAdmission admission;
     private final Map<Address, MessageHandler> handlers = new ConcurrentHashMap<>();
@@ -80,5 +85,16 @@ public abstract class AbstractNetwork implements Network {
         public void close() {
             handlers.remove(address);
         }
+    }
+
+    /** Records that another part of a message from {@code nodeId} has arrived, long after the first. */
+    public final void recordSlowTransfer(int nodeId) {
+        transferProgressNanosByNodeId.put(nodeId, loop(0).nowNanos());
+    }
+
+    @Override
+    public final boolean isReceivingSlowly(int nodeId) {
+        Long progressNanos = transferProgressNanosByNodeId.get(nodeId);
+        return progressNanos != null && loop(0).nowNanos() - progressNanos < TRANSFER_PROGRESS_TIMEOUT_NANOS;
     }
 }

@@ -17,4 +17,7 @@ public interface Network {
     }
 
     PeerAdmission getAdmission();
+
+    /** Returns whether a large message from {@code nodeId} is arriving so slowly that it delays those behind it. */
+    boolean isReceivingSlowly(int nodeId);
 }

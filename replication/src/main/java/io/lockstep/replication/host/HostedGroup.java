@@ -376,6 +376,11 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     }
 
     @Override
+    public boolean isReceivingSlowly(int nodeId) {
+        return host.network().isReceivingSlowly(nodeId);
+    }
+
+    @Override
     public EntryChannel getEntryChannel(int nodeId) {
         return host.getEntryChannel(nodeId, log.groupId());
     }

@@ -23,6 +23,7 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.Network;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.PacingPolicy;
 import io.lockstep.runtime.codec.ByteReader;
@@ -54,6 +55,7 @@ public final class RaftHost implements ReplicationHost {
 
     private final Address address;
     private final EventLoop loop;
+    private final Network network;
     private final ReplicationOptions options;
     private final WriteAheadLog wal;
     private final RecoveryFile recoveryFile;
@@ -83,6 +85,7 @@ public final class RaftHost implements ReplicationHost {
     private RaftHost(NodeRuntime runtime, Address address, ReplicationOptions options, PeerLanes peerLanes) {
         this.address = address;
         this.loop = runtime.loop(address.lane());
+        this.network = runtime.network();
         this.options = options;
         this.wal = WriteAheadLog.open(runtime, address.lane(), options);
         this.recoveryFile = new RecoveryFile(runtime, address.lane(), this::onRecoveryRecordDurable);
@@ -253,6 +256,10 @@ public final class RaftHost implements ReplicationHost {
     /** Returns the nodes that a group which is added now must remove. */
     List<Integer> getLostNodeIds() {
         return recoveryFinished ? List.of() : options.lostNodeIds();
+    }
+
+    Network network() {
+        return network;
     }
 
     RandomGenerator random() {

@@ -15,6 +15,7 @@ final class Follower {
     private final RaftLog log;
     private int leaderId = ReplicatedGroup.NO_LEADER;
     private int silentTicks;
+    private int excusedTicks;
     private long verifiedIndex;
     private long acknowledgedIndex;
     private long readRound;
@@ -38,10 +39,21 @@ final class Follower {
         return appliedIndex >= firstReportedCommitIndex;
     }
 
-    void tick() {
-        if (leaderId != ReplicatedGroup.NO_LEADER && ++silentTicks > RaftTiming.MAX_ELECTION_TICKS) {
+    /** Returns false if this tick must not count toward an election, because heartbeats may be behind a large message. */
+    boolean tick() {
+        if (leaderId == ReplicatedGroup.NO_LEADER) {
+            return true;
+        }
+        if (excusedTicks < RaftTiming.MAX_EXCUSED_TICKS && state.listener.isReceivingSlowly(leaderId)) {
+            excusedTicks++;
+            // The leader would otherwise step down for lack of responses.
+            sendAcknowledgement();
+            return false;
+        }
+        if (++silentTicks > RaftTiming.MAX_ELECTION_TICKS) {
             forgetLeader();
         }
+        return true;
     }
 
     void enterTerm(long term) {
@@ -64,6 +76,7 @@ final class Follower {
     void onAppend(int senderId, Append append, boolean isElectable) {
         leaderId = senderId;
         silentTicks = 0;
+        excusedTicks = 0;
         electable = isElectable;
         if (firstReportedCommitIndex == Long.MAX_VALUE) {
             firstReportedCommitIndex = append.commitIndex();

@@ -47,6 +47,7 @@ final class FollowerProgress {
     private long readRound;
     private long acknowledgedReadRound;
     private long silentTicks;
+    private int excusedTicks;
     private long commitIndexAtLastTick;
     private long caughtUpIndex;
     private DiskHealth diskHealth = DiskHealth.MODERATE;
@@ -100,7 +101,11 @@ final class FollowerProgress {
     }
 
     void tick() {
-        silentTicks++;
+        if (excusedTicks < RaftTiming.MAX_EXCUSED_TICKS && state.listener.isReceivingSlowly(nodeId)) {
+            excusedTicks++;
+        } else {
+            silentTicks++;
+        }
         channel = state.listener.getEntryChannel(nodeId);
         heartbeatDue = true;
         caughtUpIndex = commitIndexAtLastTick;
@@ -146,6 +151,7 @@ final class FollowerProgress {
                 state,
                 accepted);
         silentTicks = 0;
+        excusedTicks = 0;
         electable = accepted.electable();
         diskHealth = Objects.requireNonNullElse(accepted.diskHealth(), DiskHealth.MODERATE);
         acknowledgedReadRound = Math.max(acknowledgedReadRound, accepted.readRound());

@@ -92,7 +92,7 @@ public final class RaftReplica {
             state.setExpectsEmptyLog(false);
         }
         state.diskHealth.tick(log.getDiskHealth(), state.listener.canApply());
-        follower.tick();
+        boolean countsTowardElection = follower.tick();
         recovery.tick();
         copier.tick();
         if (leader != null) {
@@ -101,7 +101,7 @@ public final class RaftReplica {
                 LOG.warn("{} steps down in term {}: no quorum responds, or its disk is stalled", state, state.term());
                 becomeFollower();
             }
-        } else if (isElectable() && --ticksUntilElection <= 0) {
+        } else if (isElectable() && countsTowardElection && --ticksUntilElection <= 0) {
             startElection(ElectionKind.PRE_VOTE);
         } else if (election != null) {
             election.requestVotes();

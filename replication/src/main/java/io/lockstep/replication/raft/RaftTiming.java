@@ -19,6 +19,9 @@ public final class RaftTiming {
     /** A leader steps down after this long without progress of its own fsync. */
     static final int DISK_STALL_TICKS = 50;
 
+    /** How much of a peer's silence a slow message from its node can excuse. That message may be another group's. */
+    static final int MAX_EXCUSED_TICKS = 300;
+
     static final int TRANSFER_TICKS = 5;
 
     /** The interval between the transfers that a leader with a bad disk attempts, each of which pauses its writes. */

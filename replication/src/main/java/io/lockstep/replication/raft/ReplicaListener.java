@@ -4,6 +4,9 @@ package io.lockstep.replication.raft;
 public interface ReplicaListener {
     void send(int nodeId, RaftMessage message);
 
+    /** Returns whether the messages of {@code nodeId} may be waiting behind a large one that is still arriving. */
+    boolean isReceivingSlowly(int nodeId);
+
     /** Returns the current channel to the replica on {@code nodeId}. */
     EntryChannel getEntryChannel(int nodeId);
 

@@ -1,6 +1,7 @@
 package io.lockstep.runtime.system.peer;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -39,6 +40,8 @@ final class PeerReceiver extends ByteToMessageDecoder {
     /** A peer that pauses within a message must not keep the node's memory for large arrays. */
     private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
+    private static final long MIN_SLOW_TRANSFER_NANOS = MILLISECONDS.toNanos(200);
+
     private final PeerNetwork network;
     private final int peerId;
     private final FrameBuffers buffers = FrameBuffers.getCurrent();
@@ -50,6 +53,7 @@ final class PeerReceiver extends ByteToMessageDecoder {
     private long frameCountSinceSend;
     private int missingByteCount;
     private long attachmentReadCount;
+    private long attachmentStartNanos;
     private boolean isDroppingMessage;
     private boolean hasSkippedMessage;
     private boolean isStallCheckScheduled;
@@ -114,6 +118,7 @@ final class PeerReceiver extends ByteToMessageDecoder {
                     : ownBytes == 0 && pool.wouldExceedHardLimit(length);
         }
         missingByteCount = length;
+        attachmentStartNanos = System.nanoTime();
         if (!isDroppingMessage) {
             attachments.add(new byte[length]);
             network.largeArrays().retain(attachments.getLast());
@@ -129,6 +134,9 @@ final class PeerReceiver extends ByteToMessageDecoder {
         }
         missingByteCount -= byteCount;
         attachmentReadCount++;
+        if (System.nanoTime() - attachmentStartNanos > MIN_SLOW_TRANSFER_NANOS) {
+            network.recordSlowTransfer(peerId);
+        }
     }
 
     private void finishFrame(ByteReader frame) {
