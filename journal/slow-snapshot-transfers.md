@@ -17,3 +17,6 @@ answered. The receiver also polls while it writes, so that the sender keeps the 
 chunks, and if it restarts during a transfer and leads again, the receiver waits 60 s.
 
 **Tests.** `SlowSnapshotTest`; `DegradedNodeSimulationTest.replacedNodeCatchesUpOverASlowLink` and `nodeWithASlowDiskCanBeDrained`.
+
+**Still open.** A second tester measured 153 MB for the 40 MB at 10 Mbit/s, and no end within 300 s at 5 Mbit/s. The chunks delay the
+heartbeats, so `LogCopier` takes the leader for lost, and repeats its request every 300 ms; each answer carries entries.

@@ -1,15 +1,14 @@
-# A read error in the log stopped a node for good
+# A read error in the log stops a node
 
 **Found by** reading the code, and reproduced in the simulator.
 
-**Symptom.** With one unreadable block in a log segment, every start failed with "cannot open the write-ahead log".
+**Symptom.** With one unreadable block in a log segment, every start fails with "cannot open the write-ahead log".
 
-**Cause.** Replay repaired wrong bytes, but passed on an error of the read itself.
+**Failed attempt.** Replay treated a block that failed twice as corruption, so that the peers would refill the log. An independent model tester
+of the operator's tools showed that one start with a temporary error then cut an intact log for good: 61 of 500 acknowledged rows remained
+after the forced recovery. That is worse than a node that does not start, so the change was undone.
 
-**Fix.** After a failed read, replay reads the segment again block by block. If a block still fails, the log counts as corrupt from there,
-and the peers refill it. The quarantine now keeps the original file and continues with a copy, since the error may be temporary and this may
-be the only replica. A failure to open a file still ends the start: a descriptor limit would otherwise damage all replicas at once.
+**Still open.** A start cannot tell a lasting error from a temporary one. It fails and changes nothing; for a lasting error the operator
+starts the node with an empty directory.
 
-**Cost.** A node without peers that meets a temporary read error twice needs its operator, as after any corruption.
-
-**Test.** `WriteAheadLogTest.unreadableBlockIsQuarantinedAndRepairedFromPeers`.
+**Test.** `WriteAheadLogTest.temporaryReadErrorLeavesTheLogIntact`.

@@ -2,6 +2,7 @@ package io.lockstep.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lockstep.replication.wal.CorruptLogException;
 import io.lockstep.simulation.SimulatedDisk;
@@ -70,17 +71,17 @@ class WriteAheadLogTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1000, 2047})
-    void unreadableBlockIsQuarantinedAndRepairedFromPeers(int offset) {
-        RaftCluster cluster = RaftCluster.startCluster(3, 1);
-        cluster.commitEntries(0, 40);
+    void temporaryReadErrorLeavesTheLogIntact(int offset) {
+        RaftCluster cluster = RaftCluster.startCluster(1, 1);
+        LogPosition committed = cluster.commitEntries(0, 40);
         SimulatedDisk disk = cluster.simulation.node(0).disk();
         disk.setUnreadableOffset(FIRST_SEGMENT, offset);
+        assertThatThrownBy(() -> cluster.restartNode(0)).hasMessageContaining("cannot open the write-ahead log");
+
+        disk.setUnreadableOffset(FIRST_SEGMENT, -1);
         cluster.restartNode(0);
-        assertThat(disk.list("wal")).contains("0000000001.damaged", "0000000001.quarantined");
+        assertThat(cluster.findReplica(0, 0).lastPosition()).isGreaterThanOrEqualTo(committed);
         cluster.waitUntilConverged();
-        cluster.restartNode(0);
-        cluster.waitUntilConverged();
-        assertThat(disk.list("wal")).doesNotContain("0000000002.damaged");
     }
 
     @Test

@@ -4,24 +4,15 @@ import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The file names of the log: numbered segments, and the marker and evidence that corruption leaves. */
 final class WalDirectory {
-    private static final Logger LOG = LoggerFactory.getLogger(WalDirectory.class);
-    private static final int BLOCK_BYTES = 512;
 
     private static final String SEGMENT_SUFFIX = ".log";
     private static final String DAMAGE_SUFFIX = ".damaged";
     private static final String QUARANTINE_SUFFIX = ".quarantined";
-    private static final String COPY_SUFFIX = ".copy";
-
-    /** {@code bytes} ends before the first unreadable block, unless {@code isComplete}. */
-    record SegmentContent(byte[] bytes, boolean isComplete) {}
 
     private final Disk disk;
     private final String directory;
@@ -39,33 +30,11 @@ final class WalDirectory {
         return disk.open(formatPath(segmentId, SEGMENT_SUFFIX));
     }
 
-    SegmentContent readSegment(int segmentId) throws IOException {
+    byte[] readSegment(int segmentId) throws IOException {
         try (DiskFile file = openSegment(segmentId)) {
             byte[] bytes = new byte[Math.toIntExact(file.size())];
-            if (tryRead(file, bytes, 0, bytes.length)) {
-                return new SegmentContent(bytes, true);
-            }
-            for (int offset = 0; offset < bytes.length; offset += BLOCK_BYTES) {
-                if (!tryRead(file, bytes, offset, Math.min(BLOCK_BYTES, bytes.length - offset))) {
-                    return new SegmentContent(Arrays.copyOf(bytes, offset), false);
-                }
-            }
-            return new SegmentContent(bytes, true);
-        }
-    }
-
-    private boolean tryRead(DiskFile file, byte[] bytes, int offset, int length) {
-        try {
-            file.read(offset, ByteBuffer.wrap(bytes, offset, length));
-            return true;
-        } catch (IOException e) {
-            LOG.error(
-                    "Cannot read {} bytes at offset {} of a segment in {}: {}",
-                    length,
-                    offset,
-                    directory,
-                    e.toString());
-            return false;
+            file.read(0, ByteBuffer.wrap(bytes));
+            return bytes;
         }
     }
 
@@ -79,23 +48,18 @@ final class WalDirectory {
         return damageIds.isEmpty() ? 0 : damageIds.getLast();
     }
 
-    /**
-     * Durably marks every group as damaged, moves the corrupt segment and the later ones out of the log, and puts a copy
-     * of the former's readable part back. The original stays whole, because a read error may be temporary.
-     */
-    void quarantineFrom(int corruptSegmentId, byte[] readableBytes) throws IOException {
+    /** Durably marks every group as damaged, copies the corrupt segment and moves the later ones out of the log. */
+    void quarantineFrom(int corruptSegmentId) throws IOException {
         disk.open(formatPath(findLatestDamageId() + 1, DAMAGE_SUFFIX)).close();
-        try (DiskFile copy = disk.open(formatPath(corruptSegmentId, COPY_SUFFIX))) {
-            copy.truncate(0);
-            copy.write(0, ByteBuffer.wrap(readableBytes));
+        try (DiskFile copy = disk.open(formatPath(corruptSegmentId, QUARANTINE_SUFFIX))) {
+            copy.write(0, ByteBuffer.wrap(readSegment(corruptSegmentId)));
             copy.sync();
         }
         for (int segmentId : listSegmentIds().reversed()) {
-            if (segmentId >= corruptSegmentId) {
+            if (segmentId > corruptSegmentId) {
                 disk.rename(formatPath(segmentId, SEGMENT_SUFFIX), formatPath(segmentId, QUARANTINE_SUFFIX));
             }
         }
-        disk.rename(formatPath(corruptSegmentId, COPY_SUFFIX), formatPath(corruptSegmentId, SEGMENT_SUFFIX));
     }
 
     private List<Integer> listIds(String suffix) throws IOException {

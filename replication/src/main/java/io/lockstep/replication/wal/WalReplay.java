@@ -23,7 +23,6 @@ final class WalReplay {
     private final WalFormat.RecordVisitor visitor;
     private final NavigableMap<Integer, Integer> segmentSizes = new TreeMap<>();
     private long lastSequence;
-    private byte[] lastSegmentBytes = {};
     private ByteBuffer lastFrameBytes = ByteBuffer.allocate(0);
 
     /** The valid bytes of each segment by id, and the sequence number of the last frame. */
@@ -46,13 +45,11 @@ final class WalReplay {
         return new Result(replay.segmentSizes, replay.lastSequence);
     }
 
-    /** Returns false if the segment has an unreadable block, or a valid frame that does not continue the ones before it. */
+    /** Returns false if the segment has a valid frame that does not continue the frames before it. */
     private boolean replaySegment(int segmentId) throws IOException {
-        WalDirectory.SegmentContent content = directory.readSegment(segmentId);
-        byte[] bytes = content.bytes();
+        byte[] bytes = directory.readSegment(segmentId);
         boolean first = segmentSizes.isEmpty();
         if (first) {
-            lastSegmentBytes = bytes;
             segmentSizes.put(segmentId, 0);
         }
         int offset = 0;
@@ -66,10 +63,6 @@ final class WalReplay {
             lastFrameBytes = ByteBuffer.wrap(bytes, offset, frame.length());
             offset += frame.length();
             segmentSizes.put(segmentId, offset);
-            lastSegmentBytes = bytes;
-        }
-        if (!content.isComplete()) {
-            return false;
         }
         boolean torn = false;
         for (int laterOffset = offset; laterOffset < bytes.length; laterOffset++) {
@@ -91,7 +84,7 @@ final class WalReplay {
                         + " vote or serve before its peers have restored it",
                 segmentSizes.lastEntry().getValue(),
                 segmentSizes.lastKey());
-        directory.quarantineFrom(segmentSizes.lastKey(), lastSegmentBytes);
+        directory.quarantineFrom(segmentSizes.lastKey());
     }
 
     /**
