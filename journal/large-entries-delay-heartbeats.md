@@ -17,3 +17,6 @@ A leader that steps down without a successor while its node
 sends slowly is replaced up to 30 s later.
 
 **Test.** `SlowMessageTest`. The connection's part was checked only on real processes.
+
+**Still open.** In one later run of the same script, on four cores, all three updates committed, but one node was `down` after two of them, and small
+writes to four shards took up to 5.2 s. The cause was not examined, and no test shows it.

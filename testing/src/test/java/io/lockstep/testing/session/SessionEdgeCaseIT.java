@@ -8,8 +8,11 @@ import io.lockstep.testing.KnownBug;
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.TestCluster;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.URLEncoder;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -54,6 +57,27 @@ class SessionEdgeCaseIT {
         Commands.Result result = Commands.run("psql", "-Xw", url, "-c", "SELECT 1");
 
         assertThat(result.exitCode()).as("%s", result.output()).isZero();
+    }
+
+    @Test
+    void livenessIsReportedBesideIdleHttpConnections() throws IOException {
+        int port = cluster.getStatus().get(0).get("http_port").asInt();
+        URI liveness = URI.create("http://127.0.0.1:" + port + "/health/live");
+        List<Socket> sockets = new ArrayList<>();
+        Throwable failure;
+        try {
+            while (sockets.size() < 100) {
+                sockets.add(new Socket(liveness.getHost(), port));
+            }
+            failure = catchThrowable(() -> liveness.toURL().openStream().close());
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+
+        knownBug.expectIntermittentFailure("SocketException");
+        assertThat(failure).isNull();
     }
 
     @Test
