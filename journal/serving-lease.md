@@ -45,11 +45,14 @@ These were rejected by reasoning, and not built.
   because the survivor cannot tell dead peers from a partition.
 - A node that reaches its peers but not the controller's leader is `down`, and now refuses too.
 - P5 assumes similar clock rates. P1 to P4 use no clock.
-- Schema changes need half of the shard nodes, and wait up to 3.5 s after a node has gone down.
+- Schema changes need half of the shard nodes, and [wait once](lease-wait-after-a-stop.md) after a node has failed.
 - Executing a prepared statement reads the clock once; Parse and a simple query do so once more. The effect was not measured.
 - Each node sends one request to each parent every 400 ms.
 
 ## Gaps
+
+Both are known issues, with expected failures in `ServingLeaseSimulationTest`. Refusing the upgrade while a node is down would only
+narrow the first, because a node can be cut off just before the version rises.
 
 - A node that is cut off while the feature version rises to 2 does not know that it needs a lease.
 - A process that still runs after it was removed or replaced can complete a majority of cut-off shard nodes.

@@ -128,6 +128,11 @@ public final class ControllerHost {
         });
     }
 
+    /** See {@link ClusterMember#releaseLease}. */
+    public void releaseLease() {
+        member.releaseLease();
+    }
+
     public ClusterView clusterView() {
         return member.clusterView();
     }

@@ -91,6 +91,7 @@ public final class Node {
                     controller.clusterView(),
                     shardLanes.replicationHosts(),
                     requireNonNull(gateway),
+                    controller::releaseLease,
                     onFinished);
         }
     }

@@ -87,6 +87,11 @@ final class ClusterFeed {
         return lease;
     }
 
+    void releaseLease() {
+        view.releaseLease();
+        scheduleHeartbeat(0);
+    }
+
     void onFetchUpdate(int nodeId, FeedMessage.FetchUpdate request) {
         publisher.sendUpdate(nodeId, request.metadataVersion(), request.cutNumber(), Upstream.DISCONNECTED_NANOS);
     }

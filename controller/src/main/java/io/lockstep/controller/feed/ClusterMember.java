@@ -101,6 +101,11 @@ public final class ClusterMember {
         getSession().reporter().setUnstoredCutCounter(counter);
     }
 
+    /** Stops serving for good, and reports it, so that no schema change waits for this process. Must be called on lane 0. */
+    public void releaseLease() {
+        getSession().feed().releaseLease();
+    }
+
     /** Also sends joins to {@code nodeIds}, whose addresses the network knows. */
     public void addContactIds(List<Integer> nodeIds) {
         contactNodeIds.addAll(nodeIds);

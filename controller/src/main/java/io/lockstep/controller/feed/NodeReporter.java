@@ -1,7 +1,6 @@
 package io.lockstep.controller.feed;
 
 import io.lockstep.controller.feed.FeedMessage.Commit;
-import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.MutableClusterView;
@@ -28,14 +27,15 @@ final class NodeReporter implements StatusReporter {
     private final List<BooleanSupplier> caughtUpConditions = new CopyOnWriteArrayList<>();
     private final Endpoint endpoint;
     private final EventLoop loop;
-    private final ClusterView view;
+    private final MutableClusterView view;
     private final List<GroupReporter> groupReporters;
     private final CatchUpTracker catchUp;
     private LongSupplier unstoredCutCounter = () -> 0;
     private long statusSequence;
 
     /** Takes the node's replication hosts in the order of their shard lanes. */
-    NodeReporter(Endpoint endpoint, NodeRuntime runtime, ClusterView view, List<ReplicationHost> replicationHosts) {
+    NodeReporter(
+            Endpoint endpoint, NodeRuntime runtime, MutableClusterView view, List<ReplicationHost> replicationHosts) {
         this.endpoint = endpoint;
         this.loop = endpoint.loop();
         this.view = view;
@@ -129,7 +129,8 @@ final class NodeReporter implements StatusReporter {
                 isComplete,
                 replicas.get(),
                 loopDelayNanos,
-                unstoredCutCounter.getAsLong());
+                unstoredCutCounter.getAsLong(),
+                view.isLeaseReleased());
     }
 
     /** Returns the age of the oldest cut that a local replica of an active view has not applied. Thread-safe. */

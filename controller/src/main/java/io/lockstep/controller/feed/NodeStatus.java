@@ -11,6 +11,7 @@ import java.util.List;
  * @param isComplete whether {@code replicas} has all replicas of the node, or only those of building dataflows
  * @param loopDelayNanos how long a task has recently waited for the node's event loops, on average
  * @param unstoredCutCount how many cuts up to {@code cutNumber} may have a catalog that this shard node is still storing
+ * @param isLeaseReleased whether the process is shutting down, and will never hold or grant a lease again
  */
 public record NodeStatus(
         int nodeId,
@@ -21,4 +22,5 @@ public record NodeStatus(
         boolean isComplete,
         List<ReplicaProgress> replicas,
         long loopDelayNanos,
-        long unstoredCutCount) {}
+        long unstoredCutCount,
+        boolean isLeaseReleased) {}

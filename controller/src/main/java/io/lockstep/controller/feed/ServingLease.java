@@ -23,7 +23,7 @@ import java.util.Map;
 /**
  * Renews the lease under which this node answers statements. It comes from the controller's confirmed leader, from another
  * node that passes on the rest of its own, or from a majority of the shard nodes. Each grant names a cut, and counts only
- * once this node has that cut and is not down in its metadata. journal/serving-lease.md has the proof.
+ * once this node has that cut and is neither down nor suspended in its metadata. journal/serving-lease.md has the proof.
  */
 public final class ServingLease {
     /** Counted from before the request, so that no delay can extend a lease. */
@@ -79,6 +79,9 @@ public final class ServingLease {
     }
 
     void answerRequest(Address sender, LeaseRequest request) {
+        if (view.isLeaseReleased()) {
+            return;
+        }
         long nowNanos = loop.nowNanos();
         long remainingNanos = expiryNanos > nowNanos ? expiryNanos - nowNanos : 0;
         endpoint.send(sender, new LeaseGrant(request, view.latestCut().number(), remainingNanos));
@@ -106,7 +109,11 @@ public final class ServingLease {
     private boolean isEligible() {
         ClusterMetadata metadata = view.metadata();
         ClusterNode node = metadata.nodes().get(nodeId);
-        return isRequired(metadata) && node != null && node.incarnation() == view.incarnation() && node.isLive();
+        return isRequired(metadata)
+                && node != null
+                && node.incarnation() == view.incarnation()
+                && node.isLive()
+                && !node.isLeaseSuspended();
     }
 
     private void requestRenewal() {

@@ -70,6 +70,9 @@ final class CommandResponses {
         boolean effective = draft.haveAllShardsReached(outcome.shardCatalogVersion())
                 && nodes.haveLiveNodesReached(outcome.value())
                 && leases.haveOtherLeasesExpired(outcome.value());
+        if (!effective) {
+            leases.requestSuspensions();
+        }
         return effective
                 ? new ControllerMessage.Completed(Math.max(outcome.value(), draft.requireCoveringCut()))
                 : null;

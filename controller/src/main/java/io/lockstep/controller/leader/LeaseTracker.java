@@ -1,5 +1,8 @@
 package io.lockstep.controller.leader;
 
+import static java.util.Objects.requireNonNullElseGet;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.lockstep.controller.feed.ServingLease;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Role;
@@ -16,14 +19,20 @@ final class LeaseTracker {
     /** Allows clock rates to differ by a tenth. */
     private static final long EXPIRY_DELAY_NANOS = ServingLease.DURATION_NANOS * 11 / 10;
 
+    /** Three heartbeat intervals. With {@link #EXPIRY_DELAY_NANOS}, it must stay below the default lockstep.wait_timeout. */
+    private static final long SUSPENSION_TIMEOUT_NANOS = MILLISECONDS.toNanos(600);
+
     private record Expiry(long cutNumber, long timeNanos) {}
 
     private final Draft draft;
     private final NodeTracker nodes;
     private final Deque<Expiry> pendingExpiries = new ArrayDeque<>();
 
-    /** A cut whose metadata has the node as down. By address, so that it outlasts a replacement or a removal. */
+    /** A cut whose metadata has the node as down or suspended. By address, so that it outlasts a replacement or a removal. */
     private final Map<String, Long> downCutsByAddress = new HashMap<>();
+
+    /** For each node that {@link ClusterNode#isLeaseSuspended}, a cut since which it has been so. */
+    private final Map<Integer, Long> suspensionCutsByNodeId = new HashMap<>();
 
     /** For each node that {@link ClusterNode#isNew}, a cut whose metadata has it. */
     private final Map<Integer, Long> joinCutsByNodeId = new HashMap<>();
@@ -32,6 +41,7 @@ final class LeaseTracker {
     private long expiredCut;
 
     private long lastDownCut;
+    private boolean isSuspensionRequested;
 
     LeaseTracker(Draft draft, NodeTracker nodes) {
         this.draft = draft;
@@ -44,12 +54,23 @@ final class LeaseTracker {
         return !ServingLease.isRequired(draft.metadata().current()) || Math.min(cutNumber, lastDownCut) <= expiredCut;
     }
 
+    /**
+     * Makes the next {@link #update} suspend the leases of silent nodes, which then expire during the failure detector's
+     * timeout and not after it.
+     */
+    void requestSuspensions() {
+        isSuspensionRequested = ServingLease.isRequired(draft.metadata().current());
+    }
+
     /** Must run in the same task as each change of liveness, and periodically. */
     void update() {
+        draft.metadata().current().nodes().values().forEach(this::updateSuspension);
+        isSuspensionRequested = false;
         Collection<ClusterNode> allNodes = draft.metadata().current().nodes().values();
         allNodes.forEach(this::trackNode);
         lastDownCut = downCutsByAddress.values().stream().reduce(0L, Math::max);
         joinCutsByNodeId.keySet().removeIf(nodeId -> draft.metadata().findNode(nodeId) == null);
+        suspensionCutsByNodeId.keySet().removeIf(nodeId -> draft.metadata().findNode(nodeId) == null);
         long nowNanos = draft.loop().nowNanos();
         while (!pendingExpiries.isEmpty() && nowNanos - pendingExpiries.getFirst().timeNanos >= 0) {
             expiredCut = Math.max(expiredCut, pendingExpiries.removeFirst().cutNumber);
@@ -65,11 +86,27 @@ final class LeaseTracker {
         }
     }
 
+    private void updateSuspension(ClusterNode node) {
+        boolean isSilent = nodes.getSilenceNanos(node.nodeId()) > SUSPENSION_TIMEOUT_NANOS;
+        if (isSilent && isSuspensionRequested && node.isLive() && !node.isStopped()) {
+            draft.metadata().putNode(node.withLeaseSuspended(true));
+        } else if (node.isLeaseSuspended() && !isSilent && nodes.getReportedCut(node.nodeId()) >= 0) {
+            draft.metadata().putNode(node.withLeaseSuspended(false));
+        }
+    }
+
     private void trackNode(ClusterNode node) {
-        if (node.isLive()) {
+        if (node.isLeaseSuspended()) {
+            suspensionCutsByNodeId.computeIfAbsent(node.nodeId(), _ -> draft.requireCut());
+        } else {
+            suspensionCutsByNodeId.remove(node.nodeId());
+        }
+        if (node.isLive() || node.isStopped()) {
             downCutsByAddress.remove(node.descriptor().peerAddress());
         } else {
-            downCutsByAddress.computeIfAbsent(node.descriptor().peerAddress(), _ -> draft.requireCut());
+            downCutsByAddress.computeIfAbsent(
+                    node.descriptor().peerAddress(),
+                    _ -> requireNonNullElseGet(suspensionCutsByNodeId.get(node.nodeId()), draft::requireCut));
         }
         if (node.isNew()) {
             joinCutsByNodeId.computeIfAbsent(node.nodeId(), _ -> draft.requireCut());
@@ -85,14 +122,19 @@ final class LeaseTracker {
     private long findQuorumCut(List<ClusterNode> shardNodes) {
         int informedCount = 0;
         int uninformedCount = shardNodes.size();
-        Comparator<ClusterNode> byCut = Comparator.comparingLong(node -> nodes.getReportedCut(node.nodeId()));
+        Comparator<ClusterNode> byCut = Comparator.comparingLong(this::getKnownCut);
         for (ClusterNode node : shardNodes.stream().sorted(byCut.reversed()).toList()) {
             uninformedCount--;
             informedCount += node.isNew() ? 0 : 1;
             if (informedCount >= uninformedCount) {
-                return nodes.getReportedCut(node.nodeId());
+                return getKnownCut(node);
             }
         }
         return -1;
+    }
+
+    /** A stopped process grants nothing, and its successor joins with every cut made so far. */
+    private long getKnownCut(ClusterNode node) {
+        return node.isStopped() ? draft.latestCut().number() : nodes.getReportedCut(node.nodeId());
     }
 }

@@ -142,6 +142,10 @@ public final class NodeTracker {
         if (received.isNewerThan(observation.latest)) {
             observation.latest = received;
             observation.silenceNanos = 0;
+            ClusterNode node = requireNonNull(metadata.findNode(status.nodeId()));
+            if (node.isStopped() != status.isLeaseReleased()) {
+                metadata.putNode(node.withStopped(status.isLeaseReleased()));
+            }
         }
     }
 
@@ -171,6 +175,7 @@ public final class NodeTracker {
         for (ClusterNode node : metadata.current().nodes().values()) {
             IndexedStatus latest = getObservation(node.nodeId()).latest;
             if (node.isLive()
+                    && !node.isStopped()
                     && (latest == null || latest.status.cutNumber() - latest.status.unstoredCutCount() < cutNumber)) {
                 return false;
             }

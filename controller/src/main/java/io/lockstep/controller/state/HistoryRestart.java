@@ -42,8 +42,9 @@ public final class HistoryRestart {
                 .listNodes()
                 .forEach(node ->
                         nodes.putIfAbsent(node.nodeId(), new ClusterNode(node, 0, ClusterNode.Liveness.DOWN, false)));
-        lostNodeIds.forEach(
-                nodeId -> nodes.computeIfPresent(nodeId, (_, node) -> node.withLiveness(ClusterNode.Liveness.DEAD)));
+        lostNodeIds.forEach(nodeId -> nodes.computeIfPresent(
+                nodeId,
+                (_, node) -> node.withLiveness(ClusterNode.Liveness.DEAD).withStopped(true)));
         Catalog recovered = CatalogRecovery.recoverCatalog(state, survivors);
         Catalog catalog =
                 recovered.withVersion(recovered.version() + SKIPPED_IDS).reserveIds(SKIPPED_IDS);

@@ -9,9 +9,18 @@ import java.util.Locale;
  * @param draining whether an operator has asked to move all replicas off the node
  * @param slow whether the node responds much later than its peers, so that work which others can do should avoid it
  * @param isNew whether some shard nodes may still grant leases by a majority that omits this shard node
+ * @param isLeaseSuspended whether the node must not renew its lease, because it went silent during a schema change
+ * @param isStopped whether the process will never hold or grant a lease again: it has shut down, or an operator declared it lost
  */
 public record ClusterNode(
-        NodeDescriptor descriptor, long incarnation, Liveness liveness, boolean draining, boolean slow, boolean isNew) {
+        NodeDescriptor descriptor,
+        long incarnation,
+        Liveness liveness,
+        boolean draining,
+        boolean slow,
+        boolean isNew,
+        boolean isLeaseSuspended,
+        boolean isStopped) {
     public static final String UNKNOWN_STATE = "unknown";
 
     /** The failure detector's result. A wrong one costs only time: a node that is not live gets no lease. */
@@ -27,7 +36,7 @@ public record ClusterNode(
     }
 
     public ClusterNode(NodeDescriptor descriptor, long incarnation, Liveness liveness, boolean draining) {
-        this(descriptor, incarnation, liveness, draining, false, false);
+        this(descriptor, incarnation, liveness, draining, false, false, false, false);
     }
 
     public int nodeId() {
@@ -57,18 +66,26 @@ public record ClusterNode(
     }
 
     public ClusterNode withLiveness(Liveness value) {
-        return new ClusterNode(descriptor, incarnation, value, draining, slow, isNew);
+        return new ClusterNode(descriptor, incarnation, value, draining, slow, isNew, isLeaseSuspended, isStopped);
     }
 
     public ClusterNode withDraining(boolean value) {
-        return new ClusterNode(descriptor, incarnation, liveness, value, slow, isNew);
+        return new ClusterNode(descriptor, incarnation, liveness, value, slow, isNew, isLeaseSuspended, isStopped);
     }
 
     public ClusterNode withSlow(boolean value) {
-        return new ClusterNode(descriptor, incarnation, liveness, draining, value, isNew);
+        return new ClusterNode(descriptor, incarnation, liveness, draining, value, isNew, isLeaseSuspended, isStopped);
     }
 
     public ClusterNode withNew(boolean value) {
-        return new ClusterNode(descriptor, incarnation, liveness, draining, slow, value);
+        return new ClusterNode(descriptor, incarnation, liveness, draining, slow, value, isLeaseSuspended, isStopped);
+    }
+
+    public ClusterNode withLeaseSuspended(boolean value) {
+        return new ClusterNode(descriptor, incarnation, liveness, draining, slow, isNew, value, isStopped);
+    }
+
+    public ClusterNode withStopped(boolean value) {
+        return new ClusterNode(descriptor, incarnation, liveness, draining, slow, isNew, isLeaseSuspended, value);
     }
 }

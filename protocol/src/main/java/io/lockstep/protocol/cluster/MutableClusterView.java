@@ -23,6 +23,7 @@ public final class MutableClusterView implements ClusterView {
     private volatile ViewBacklog viewBacklog = ViewBacklog.EMPTY;
     private volatile boolean connected = true;
     private volatile long leaseExpiryNanos = Long.MAX_VALUE;
+    private volatile boolean isLeaseReleased;
 
     public MutableClusterView(ClusterMetadata metadata, Cut cut) {
         this(metadata, cut, /* incarnation= */ 0);
@@ -68,9 +69,18 @@ public final class MutableClusterView implements ClusterView {
         leaseExpiryNanos = value;
     }
 
+    /** Ends the lease for the rest of this process. */
+    public void releaseLease() {
+        isLeaseReleased = true;
+    }
+
+    public boolean isLeaseReleased() {
+        return isLeaseReleased;
+    }
+
     @Override
     public boolean hasLease(long nowNanos) {
-        return nowNanos < leaseExpiryNanos;
+        return nowNanos < leaseExpiryNanos && !isLeaseReleased;
     }
 
     @Override

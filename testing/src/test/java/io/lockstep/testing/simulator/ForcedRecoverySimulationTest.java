@@ -168,6 +168,20 @@ class ForcedRecoverySimulationTest {
     }
 
     @Test
+    void schemaChangesDoNotWaitForLostNodes() {
+        runSeeds(seed -> {
+            SimulatedCluster cluster = startCluster(seed, 3);
+            cluster.stopAndLoseNodes(LOST_NODE_IDS);
+            cluster.startNodesAndWait();
+
+            long startNanos = cluster.simulation().nowNanos();
+            cluster.executeSql(2, "CREATE TABLE lines (id int PRIMARY KEY)");
+            assertThat(Duration.ofNanos(cluster.simulation().nowNanos() - startNanos))
+                    .isLessThan(Duration.ofSeconds(1));
+        });
+    }
+
+    @Test
     void shardWhoseReplicasAreAllEmptyWaitsForTheOperator() {
         runSeeds(seed -> {
             SimulatedCluster cluster = startWithOneDataNode(seed);

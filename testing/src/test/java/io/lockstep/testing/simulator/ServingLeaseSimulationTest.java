@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.runtime.VersionRange;
+import io.lockstep.simulation.SimulatedNetwork;
+import io.lockstep.sql.catalog.FeatureVersion;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,12 +23,18 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
 
     @BeforeEach
     void createView() {
-        startCluster(
+        startClusterWithView(FeatureVersion.SUPPORTED);
+    }
+
+    private void startClusterWithView(VersionRange featureVersions) {
+        createCluster(
                 6,
                 new ClusterSettings(2, 3, 1, 3, 1, 2, 300),
                 id -> CONTROLLER_IDS.contains(id)
                         ? List.of(Role.CONTROLLER, Role.GATEWAY)
                         : List.of(Role.SHARD, Role.PROJECTOR, Role.VIEW, Role.GATEWAY));
+        cluster.setFeatureVersions(featureVersions);
+        cluster.startNodesAndWait();
         session = openSession(3);
         session.execute(
                 "CREATE TABLE prices (id int PRIMARY KEY, cents int)",
@@ -133,14 +142,59 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
     @Test
     void changeWaitsForTheLeaseOfANodeThatIsDown() {
         // Node 3 keeps its lease until just before it is marked as down, and receives no metadata.
-        simulation.network().setInterceptor((sender, destination, message) -> {
-            boolean isFeed = message instanceof FeedMessage.Heartbeat || message instanceof FeedMessage.Update;
-            return isFeed && (sender.nodeId() == 3 || destination.nodeId() == 3) ? null : message;
-        });
+        dropFeedMessages(3);
         runForSeconds(2);
         openSession(4).execute("DROP MATERIALIZED VIEW price_list");
 
         assertThat(session.query(READ)).isEqualTo(REFUSAL);
+    }
+
+    @Test
+    void changeWaitsForTheLeaseOfASuspendedNode() {
+        dropFeedMessages(3);
+        ScriptedSession admin = openSession(4);
+        admin.execute("CREATE TABLE first_change (id int PRIMARY KEY)", "DROP MATERIALIZED VIEW price_list");
+        assertThat(session.query(READ)).isEqualTo(REFUSAL);
+
+        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
+        assertThat(session.query(READ)).isEqualTo("ERROR 42P01");
+    }
+
+    @Test
+    void suspendedNodeRenewsItsLeaseAfterItsPause() {
+        simulation.node(3).pauseFor(Duration.ofSeconds(2));
+        openSession(4).execute("CREATE TABLE first_change (id int PRIMARY KEY)");
+        runForSeconds(10);
+
+        assertThat(session.execute("SET lockstep.wait_timeout = '1ms'", READ)).isEqualTo("100");
+    }
+
+    @Test
+    void migrationWaitsOnceForACrashedNode() {
+        simulation.node(5).kill();
+
+        assertThat(measureMigration()).isLessThan(Duration.ofMillis(4500));
+    }
+
+    @Test
+    void migrationDoesNotWaitForANodeThatHasShutDown() {
+        cluster.shutDownNode(5);
+        simulation.runUntil(() -> !simulation.node(5).isRunning(), Duration.ofSeconds(5));
+        assertThat(measureMigration()).isLessThan(Duration.ofSeconds(1));
+
+        runForSeconds(4);
+        assertThat(measureMigration()).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void addedShardNodesCountTowardsTheMajority() {
+        List.of(6, 7).forEach(cluster::addEmptyNode);
+        cluster.startNodesAndWait();
+        session.execute("ALTER SYSTEM SET replication_factor = 5");
+        runForSeconds(30);
+        List.of(4, 5).forEach(id -> simulation.node(id).kill());
+
+        assertThat(measureMigration()).isLessThan(Duration.ofMillis(4500));
     }
 
     @Test
@@ -151,5 +205,53 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
         session.execute("DROP MATERIALIZED VIEW price_list");
 
         assertThat(Duration.ofNanos(simulation.nowNanos() - startNanos)).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void nodeThatMissedTheUpgradeRefusesReads() {
+        startClusterWithView(new VersionRange(1, 1));
+        cluster.setFeatureVersions(FeatureVersion.SUPPORTED);
+        cluster.nodeIds().forEach(id -> simulation.node(id).kill());
+        cluster.startNodesAndWait();
+        session = openSession(3);
+        session.execute(READ);
+        isolateNode(3);
+        openSession(4).execute("ALTER SYSTEM SET feature_version = 2", "DROP MATERIALIZED VIEW price_list");
+        String result = session.query(READ);
+
+        knownBug.expectFailure("but was: \"100\"");
+        assertThat(result).isEqualTo(REFUSAL);
+    }
+
+    @Test
+    void removedNodesGrantNoLease() {
+        List.of(6, 7).forEach(cluster::addEmptyNode);
+        cluster.startNodesAndWait();
+        session.execute("ALTER SYSTEM SET drain_node = 6", "ALTER SYSTEM SET drain_node = 7");
+        runForSeconds(30);
+        simulation.network().partition(List.of(3, 6, 7), List.of(0, 1, 2, 4, 5));
+        runForSeconds(5);
+        openSession(4)
+                .execute(
+                        "ALTER SYSTEM SET remove_node = 6",
+                        "ALTER SYSTEM SET remove_node = 7",
+                        "DROP MATERIALIZED VIEW price_list");
+        String result = session.query(READ);
+
+        knownBug.expectFailure("but was: \"100\"");
+        assertThat(result).isEqualTo(REFUSAL);
+    }
+
+    private void dropFeedMessages(int nodeId) {
+        simulation.network().setInterceptor((sender, destination, message) -> {
+            boolean isFeed = message instanceof FeedMessage.Heartbeat || message instanceof FeedMessage.Update;
+            return isFeed && (sender.nodeId() == nodeId || destination.nodeId() == nodeId) ? null : message;
+        });
+    }
+
+    private Duration measureMigration() {
+        long startNanos = simulation.nowNanos();
+        session.execute("ALTER TABLE prices ADD note text; ALTER TABLE prices DROP note");
+        return Duration.ofNanos(simulation.nowNanos() - startNanos);
     }
 }

@@ -10,12 +10,14 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.TuningConfig;
+import io.lockstep.runtime.VersionRange;
 import io.lockstep.server.MemoryPlan;
 import io.lockstep.server.Node;
 import io.lockstep.server.NodeConfig;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.testing.simulator.SqlClient.Response;
 import io.lockstep.testing.simulator.SqlClient.Statement;
 import java.io.IOException;
@@ -49,6 +51,7 @@ public final class SimulatedCluster {
     private final ClusterSettings settings;
     private ReplicationOptions replication;
     private List<Integer> survivingNodeIds = List.of();
+    private VersionRange featureVersions = FeatureVersion.SUPPORTED;
     private final long memoryBytes;
     private final TuningConfig tuning;
     private final IntFunction<List<Role>> rolesByNodeId;
@@ -160,7 +163,15 @@ public final class SimulatedCluster {
         // The count is fixed for a disk, and differs among nodes.
         int shardLaneCount = 1 + nodeId * settings.shardCount() % 3;
         NodeDescriptor descriptor = new NodeDescriptor(
-                nodeId, rolesByNodeId.apply(nodeId), host, host + ":1", host + ":2", host + ":3", shardLaneCount);
+                nodeId,
+                rolesByNodeId.apply(nodeId),
+                host,
+                host + ":1",
+                host + ":2",
+                host + ":3",
+                shardLaneCount,
+                /* memoryBytes= */ 0,
+                featureVersions);
         NodeConfig config = new NodeConfig(
                 descriptor,
                 hasSoleSeed ? List.of(0) : SEED_IDS,
@@ -225,6 +236,11 @@ public final class SimulatedCluster {
     /** Makes later starts pass {@code --surviving-nodes}. */
     void setSurvivingNodeIds(List<Integer> ids) {
         survivingNodeIds = ids;
+    }
+
+    /** Makes later starts announce {@code versions}, as another release would. */
+    void setFeatureVersions(VersionRange versions) {
+        featureVersions = versions;
     }
 
     /** Makes a replacement advertise the address of the machine that it replaces. */
