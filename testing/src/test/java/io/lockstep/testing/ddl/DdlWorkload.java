@@ -167,8 +167,8 @@ public final class DdlWorkload {
         int table = random.nextInt(Step.PRICE_TABLE_COUNT);
         String relation = "prices_" + table + (random.nextBoolean() ? "" : "_view");
         Multiset<String> rows = HashMultiset.create();
-        // A refill ends the feed with 55000.
-        client.allowErrors("57014", "55000");
+        // A refill ends the feed with 55000, and a fault can expire its cut.
+        client.allowErrors("57014", "55000", "72000");
         client.copyRows("COPY (SUBSCRIBE " + relation + ") TO STDOUT (FORMAT csv)", line -> {
             List<String> fields = Splitter.on(',').splitToList(line);
             int difference = Integer.parseInt(fields.get(1));

@@ -45,7 +45,7 @@ final class ComparisonCounts {
             if (form.hasRows()) {
                 assertThat(successesWithRows.count(form))
                         .as("statements of the form %s that changed or returned rows%n%s", form, this)
-                        .isGreaterThanOrEqualTo(Math.max(minimumCount, requests.count(form) / 30));
+                        .isGreaterThanOrEqualTo(Math.max(minimumCount, requests.count(form) / 20));
             }
         }
         assertThat(unoptimizedRuns.size())

@@ -81,7 +81,7 @@ class RandomStatementsIT {
         }
         LOG.info("Seeds {} to {} with {}:\n{}", firstSeed, firstSeed + SEED_COUNT - 1, tuning, counts);
         assertThat(failures).as("scripts of the failed seeds").isEmpty();
-        counts.assertCoverage(SEED_COUNT * TRANSACTION_COUNT / 1200);
+        counts.assertCoverage(SEED_COUNT * TRANSACTION_COUNT / 600);
     }
 
     /** Returns the report of a failure, which it also writes to {@code target/differential}. */

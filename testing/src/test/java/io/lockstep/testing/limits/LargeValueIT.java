@@ -100,7 +100,7 @@ class LargeValueIT {
                 transactionCount,
                 k -> "INSERT INTO documents SELECT " + k + ", i, repeat('x', 1 << 20) FROM generate_series(1, 63) i");
 
-        runLifecycleAtFullSize(
+        cluster.runLifecycle(
                 () -> assertThat(cluster.query(0, "SELECT count(*), min(total), max(total) FROM sizes"))
                         .isEqualTo("%d,%d,%d", transactionCount, 63 << 20, 63 << 20),
                 "sizes");
@@ -158,7 +158,7 @@ class LargeValueIT {
         }
         executeWithRetry(0, "UPDATE links SET k = 2 WHERE id = 1");
 
-        runLifecycleAtFullSize(
+        cluster.runLifecycle(
                 () -> assertThat(cluster.query(0, "SELECT * FROM large_key WHERE k = 1"))
                         .isEqualTo("1,%d,%d,%d", rowCount, 2 * rowCount, rowCount),
                 "large_key");
@@ -179,19 +179,10 @@ class LargeValueIT {
                         "UPDATE documents SET body = (id / 100000 + id)::text WHERE k = 1",
                         "INSERT INTO documents VALUES (1, 0, '1')");
 
-        runLifecycleAtFullSize(
+        cluster.runLifecycle(
                 () -> assertThat(cluster.query(0, "SELECT * FROM pairs WHERE k = 1"))
                         .isEqualTo("1,100003,0"),
                 "pairs");
-    }
-
-    private static void runLifecycleAtFullSize(SmallCluster.ContentCheck check, String view) throws Exception {
-        if (SmallCluster.IS_FULL_SIZE) {
-            cluster.runLifecycle(check, view);
-        } else {
-            check.run();
-            cluster.finishPhase("writes and reads");
-        }
     }
 
     private static String queryOrGetSqlState(String sql) {
@@ -242,7 +233,7 @@ class LargeValueIT {
                     Statement statement = connection.createStatement()) {
                 return statement.execute(sql);
             } catch (SQLException e) {
-                if (!List.of("53000", "53200", "40001").contains(e.getSQLState())
+                if (!List.of("53000", "53200").contains(e.getSQLState())
                         || stopwatch.elapsed().compareTo(RECOVERY_TIMEOUT) > 0) {
                     throw e;
                 }

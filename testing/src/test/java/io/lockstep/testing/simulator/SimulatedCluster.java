@@ -109,6 +109,10 @@ public final class SimulatedCluster {
         return nodeIds;
     }
 
+    public long getMemoryBytes() {
+        return memoryBytes;
+    }
+
     public int shardCount() {
         return settings.shardCount();
     }

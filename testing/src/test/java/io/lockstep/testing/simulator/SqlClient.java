@@ -66,7 +66,7 @@ public final class SqlClient implements SimulatedConnection.Client {
             List<List<String>> results, List<String> tags, List<String> notices, String sqlState, String message) {
         /** The errors that a fault may cause. */
         private static final Set<String> TRANSIENT_ERRORS =
-                Set.of(CONNECTION_FAILURE, "08007", "40001", "53000", "53100", "55P03", "57P01", "57P03", "72000");
+                Set.of(CONNECTION_FAILURE, "08007", "40001", "53000", "53100", "55P03", "57P01", "57P03");
 
         public boolean isSuccess() {
             return sqlState == null;

@@ -36,6 +36,7 @@ final class BlockingClient {
     private final SqlClient connection;
     private final Duration responseTimeout;
     private final Set<String> allowedErrors = new HashSet<>();
+    private final Set<String> transientErrors = new HashSet<>();
     private Object lastRequest;
 
     static final class RequestFailedException extends RuntimeException {
@@ -69,6 +70,11 @@ final class BlockingClient {
 
     void allowErrors(String... sqlStates) {
         Collections.addAll(allowedErrors, sqlStates);
+    }
+
+    /** Allows {@code sqlState} only once a fault explains it. */
+    void allowTransientError(String sqlState) {
+        transientErrors.add(sqlState);
     }
 
     /** Returns the rows of the last statement. An allowed error ends the session. */
@@ -144,6 +150,8 @@ final class BlockingClient {
         checkState(
                 response.isSuccess()
                         || allowedErrors.contains(response.sqlState())
+                        || (transientErrors.contains(response.sqlState()) && context.allowsTransientErrors())
+                        || ("53200".equals(response.sqlState()) && context.allowsMemoryErrors())
                         || (response.isTransientError() && (context.allowsTransientErrors() || isOverload(response))),
                 "unexpected error %s (%s) for %s",
                 response.sqlState(),

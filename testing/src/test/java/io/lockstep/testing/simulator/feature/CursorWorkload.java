@@ -31,6 +31,8 @@ final class CursorWorkload extends Workload {
         table.startWriters();
         context.startClients(2, client -> {
             client.executeSql("SET lockstep.read_consistency = 'latest'");
+            // A replica that restarts, or loses contact with the session's node, no longer keeps a scan's cut.
+            client.allowTransientError("72000");
             long[] minVersions = table.getAcknowledgedVersions();
             String sql = SCAN_SQL
                     + simulation.drawElement(List.of("", "_view"))

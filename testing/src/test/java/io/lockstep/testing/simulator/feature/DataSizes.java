@@ -34,9 +34,14 @@ record DataSizes(int keyLength, int groupLength, int payloadLength, int unusedTa
         return Math.clamp(TRANSACTION_BYTES / getRowLength(), 2, 40);
     }
 
-    /** The limits on rows and transactions depend on a node's memory, and no workload expects a refusal. */
+    /** Returns memory that holds every row, but not every transaction. */
+    long computeRowMemoryBytes() {
+        return 64L * getRowLength();
+    }
+
+    /** Returns memory that holds every transaction. */
     long computeMinMemoryBytes() {
-        return 64L * getMaxRowCount() * getRowLength();
+        return getMaxRowCount() * computeRowMemoryBytes();
     }
 
     List<String> listCatalogStatements() {

@@ -44,7 +44,9 @@ final class FeatureScenario {
     FeatureScenario(long seed) {
         simulation = new Simulation(seed);
         DataSizes sizes = DataSizes.drawSizes(simulation);
-        cluster = new SimulatedCluster(simulation, sizes.computeMinMemoryBytes());
+        // Half of the seeds may refuse their largest transactions, and the others must accept them.
+        cluster = new SimulatedCluster(
+                simulation, seed % 2 == 0 ? sizes.computeRowMemoryBytes() : sizes.computeMinMemoryBytes());
         faults = new FaultSchedule(cluster);
         context = new WorkloadContext(cluster, faults, sizes);
     }

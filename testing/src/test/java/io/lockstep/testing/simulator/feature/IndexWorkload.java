@@ -37,10 +37,6 @@ final class IndexWorkload extends Workload {
         context.startClients(2, this::changeTeam);
         context.startClients(1, client -> {
             client.allowErrors("40001");
-            if (context.allowsTransientErrors()) {
-                // As in PostgreSQL, IF NOT EXISTS can lose a race, here with a statement whose client has disconnected.
-                client.allowErrors("42P07");
-            }
             client.executeSql(simulation.drawElement(List.of(
                     "CREATE INDEX IF NOT EXISTS members_local ON members (team, level DESC)",
                     "DROP INDEX IF EXISTS members_local",

@@ -54,6 +54,10 @@ final class WorkloadContext implements AutoCloseable {
         return faults.hasInjectedFault() || hasDisruptiveStatements;
     }
 
+    boolean allowsMemoryErrors() {
+        return cluster.getMemoryBytes() < sizes.computeMinMemoryBytes();
+    }
+
     /** Returns whether a write of {@code sizeBytes} may start. This spreads the budget of the run over its duration. */
     boolean tryReserveWrite(long sizeBytes) {
         if (simulation.nowNanos() < nextWriteNanos) {
