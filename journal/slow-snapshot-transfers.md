@@ -18,5 +18,7 @@ chunks, and if it restarts during a transfer and leads again, the receiver waits
 
 **Tests.** `SlowSnapshotTest`; `DegradedNodeSimulationTest.replacedNodeCatchesUpOverASlowLink` and `nodeWithASlowDiskCanBeDrained`.
 
-**Still open.** A second tester measured 153 MB for the 40 MB at 10 Mbit/s, and no end within 300 s at 5 Mbit/s. The chunks delay the
-heartbeats, so `LogCopier` takes the leader for lost, and repeats its request every 300 ms; each answer carries entries.
+**A second cause.** Another tester measured 153 MB for the 40 MB at 10 Mbit/s, and no end within 300 s at 5 Mbit/s. The chunks delay the
+heartbeats, so `LogCopier` took the leader for lost, and repeated its request every 300 ms; each answer carried entries. Now a replica that is
+behind the retained log gets none, and the repeats back off to 4.8 s, which is also what a lost request can cost. At 5 Mbit/s the node was then
+ready after 102 s and 58 MB. `SlowSnapshotTest` checks the omitted entries, but not the backoff.

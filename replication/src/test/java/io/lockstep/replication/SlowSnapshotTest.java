@@ -3,6 +3,7 @@ package io.lockstep.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.replication.host.RaftBatch;
+import io.lockstep.replication.raft.RaftMessage;
 import io.lockstep.replication.raft.RaftMessage.SnapshotChunk;
 import io.lockstep.runtime.Message;
 import io.lockstep.simulation.SimulatedNetwork;
@@ -20,6 +21,7 @@ class SlowSnapshotTest {
     private final SimulatedNetwork network = cluster.simulation.network();
     private final List<Long> sentChunkIndexes = new ArrayList<>();
     private long linkBusyUntilNanos;
+    private int copiedEntryCount;
 
     @BeforeEach
     void replaceNode() {
@@ -34,6 +36,13 @@ class SlowSnapshotTest {
             if (destination.nodeId() != 2) {
                 return message;
             }
+            if (message instanceof RaftBatch batch) {
+                for (RaftMessage part : batch.messages()) {
+                    copiedEntryCount += part instanceof RaftMessage.CopyResponse copy
+                            ? copy.entries().size()
+                            : 0;
+                }
+            }
             long nowNanos = cluster.simulation.nowNanos();
             linkBusyUntilNanos = Math.max(nowNanos, linkBusyUntilNanos)
                     + (recordChunk(message)
@@ -46,6 +55,8 @@ class SlowSnapshotTest {
         cluster.simulation.runUntil(() -> cluster.isConverged(0), Duration.ofSeconds(10L * secondsPerChunk + 10));
 
         assertThat(sentChunkIndexes).containsExactly(0L, 1L, 2L, 3L, 4L, 5L, 6L, 7L);
+        // The chunks delay the heartbeats, so the node also asks for a copy of the log, which it cannot use yet.
+        assertThat(copiedEntryCount).isZero();
     }
 
     @Test

@@ -12,12 +12,16 @@ import io.lockstep.replication.raft.RaftMessage.CopyResponse;
  * committed or still can, so a conflict removes only entries that never will, and an interrupted copy is safe.
  */
 final class LogCopier {
+    /** On a slow link, each repeated request puts another copy of the entries in the queue that delays the first. */
+    private static final int MAX_RETRY_TICKS = 48;
+
     private final ReplicaState state;
     private final RaftLog log;
     private final Follower follower;
     private final RestartRecovery recovery;
     private long copiedIndex;
     private int ticksWithoutProgress;
+    private int retryTicks = RaftTiming.RECOVERY_RETRY_TICKS;
 
     LogCopier(ReplicaState state, Follower follower, RestartRecovery recovery) {
         this.state = state;
@@ -27,14 +31,20 @@ final class LogCopier {
     }
 
     void tick() {
-        if (isCopyNeeded() && ++ticksWithoutProgress >= RaftTiming.RECOVERY_RETRY_TICKS) {
+        if (!recovery.lacksEntries()) {
+            retryTicks = RaftTiming.RECOVERY_RETRY_TICKS;
+        } else if (isCopyNeeded() && ++ticksWithoutProgress >= retryTicks) {
+            retryTicks = Math.min(2 * retryTicks, MAX_RETRY_TICKS);
             requestChunk();
         }
     }
 
     void onRequest(int senderId, CopyRequest request) {
         long previousIndex = Math.clamp(request.previousIndex(), log.baseIndex(), log.lastIndex());
-        log.read(previousIndex + 1, log.lastIndex(), FollowerProgress.MAX_APPEND_BYTES, entries -> {
+        // A requester that is behind the base most likely needs a snapshot. If it holds the base, it asks again from
+        // there.
+        long toIndex = request.previousIndex() < log.baseIndex() ? previousIndex : log.lastIndex();
+        log.read(previousIndex + 1, toIndex, FollowerProgress.MAX_APPEND_BYTES, entries -> {
             if (previousIndex >= log.baseIndex() && previousIndex <= log.lastIndex()) {
                 boolean atLogStart = previousIndex == log.baseIndex();
                 state.listener.send(
@@ -50,6 +60,9 @@ final class LogCopier {
     }
 
     void onResponse(int senderId, CopyResponse response) {
+        if (response.entries().isEmpty()) {
+            retryTicks = RaftTiming.RECOVERY_RETRY_TICKS;
+        }
         if (!isCopyNeeded() || log.lastPosition().isAtLeast(response.lastPosition()) || !log.acceptsEntries()) {
             return;
         }
