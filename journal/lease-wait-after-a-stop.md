@@ -12,7 +12,7 @@ The first statement waited 3 s for the node to go down. The second waited 3.3 s 
 
 - A node that shuts down releases its lease once it has no sessions, or just before its shutdown timeout. It then neither serves nor
   grants, and says so in its status. The leader marks it as stopped, and schema changes wait neither for it nor for its lease.
-- While a schema change waits, the leader suspends the lease of each node that has been silent for 0.6 s. A suspended node cannot renew,
+- While a schema change or its build waits, the leader suspends the lease of each node that has been silent for 0.6 s. A suspended node cannot renew,
   just as one that is down, so the proof holds with the cut of the suspension as m. The two waits now overlap, and end after about 4 s.
   The node's next status lifts the suspension.
 
@@ -27,3 +27,4 @@ Suspending at all times was rejected: each short pause would make two metadata v
 ## Test
 
 In `ServingLeaseSimulationTest`, `migrationWaitsOnceForACrashedNode` and `migrationDoesNotWaitForANodeThatHasShutDown` took 6.5 s before the fix.
+The first version suspended nothing during a build, so replacing a view beside a paused node still took 6.4 s (`buildWaitsOnceForACrashedNode`).

@@ -48,6 +48,7 @@ final class CommandResponses {
             draft.runAfterCommit(() -> waiter.responder().accept(response));
             return true;
         }
+        leases.requestSuspensions();
         if (draft.loop().nowNanos() > waiter.deadlineNanos()) {
             waiter.responder()
                     .accept(
@@ -70,9 +71,6 @@ final class CommandResponses {
         boolean effective = draft.haveAllShardsReached(outcome.shardCatalogVersion())
                 && nodes.haveLiveNodesReached(outcome.value())
                 && leases.haveOtherLeasesExpired(outcome.value());
-        if (!effective) {
-            leases.requestSuspensions();
-        }
         return effective
                 ? new ControllerMessage.Completed(Math.max(outcome.value(), draft.requireCoveringCut()))
                 : null;

@@ -177,6 +177,27 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void buildWaitsOnceForACrashedNode() {
+        simulation.node(5).kill();
+        long startNanos = simulation.nowNanos();
+        session.execute("CREATE MATERIALIZED VIEW price_count AS SELECT count(*) FROM prices");
+
+        assertThat(Duration.ofNanos(simulation.nowNanos() - startNanos)).isLessThan(Duration.ofMillis(4500));
+    }
+
+    @Test
+    void nodeThatHasReleasedItsLeaseAnswersNoOpenSession() {
+        session.execute("BEGIN");
+        cluster.shutDownNode(3);
+        simulation.runFor(Duration.ofMillis(4750));
+        openSession(4).execute("DROP MATERIALIZED VIEW price_list");
+        assertThat(simulation.node(3).isRunning()).isTrue();
+
+        assertThat(session.execute("SET lockstep.wait_timeout = '1ms'")).isEmpty();
+        assertThat(session.query("SELECT count(*) FROM pg_class")).isEqualTo(REFUSAL);
+    }
+
+    @Test
     void migrationDoesNotWaitForANodeThatHasShutDown() {
         cluster.shutDownNode(5);
         simulation.runUntil(() -> !simulation.node(5).isRunning(), Duration.ofSeconds(5));
