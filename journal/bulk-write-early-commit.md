@@ -29,8 +29,12 @@ Refusing a value that exceeds a transaction was rejected, because nothing else c
 ## Cost
 
 A bulk write commits nothing until it has that many rows, and holds up to 4 MiB more. Batches of one large value are 64 times larger.
-A bulk write can no longer reference parents on other values that its own transaction has inserted, and the earlier writes keep
-counting toward the 10,000 values of the transaction.
+A bulk write can no longer reference parents on other values that its own block has inserted, and the earlier writes keep
+counting toward the 10,000 values of the transaction. At first that also held for a query string, and an independent model tester found that
+it broke seed scripts. There, possible parents commit first again.
+
+A bulk write that reads under the value that it writes holds that value's lock, and its source's pages come through that transaction. A leader
+change therefore stops one of over 4 MiB half-way, with `08007`. An independent model tester showed that feature version 1 finished it.
 
 ## Test
 

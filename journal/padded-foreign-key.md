@@ -15,9 +15,10 @@ the row would be stored under another value than its parent, perhaps on another 
 
 ## Cost
 
-Deleting such a parent scans more children. During a rolling upgrade, a leader of the previous release does not see a padded child
-when it deletes a parent under the same shard key value.
+Deleting such a parent scans more children. Padded children are accepted only from feature version 2. The first fix had no such gate, and an
+independent model tester showed that a leader of the previous release then deleted their parents during a rolling upgrade.
 
 ## Test
 
-The three `char(n) parent` rows of `sql-differences.csv`.
+The three `char(n) parent` rows of `sql-differences.csv`, and `ReleasedDataIT` for the gate. The script of the mixed cluster now stops in its
+set-up, where the child is refused.

@@ -19,7 +19,8 @@ the table, which `SERIALIZABLE` refuses. For the same reason `MATERIALIZED` on a
 
 ## Cost
 
-A shared query computes all its rows and columns, as in PostgreSQL. `NOT MATERIALIZED` gives the earlier plan.
+A shared query computes all its rows and columns, as in PostgreSQL. `NOT MATERIALIZED` gives the earlier plan. An independent
+model tester measured 219 ms instead of 5.8 ms for a keyed read of such a query over 300,000 rows, and got `25000` under `SERIALIZABLE`.
 
 ## Test
 

@@ -73,7 +73,7 @@ final class DataFileLoader {
                 }
             }
             warnings.add(
-                    "%d rows of table \"%s\" repeat a char(n) key except for trailing spaces, and the backup does not say which row had them"
+                    "%d rows of table \"%s\" repeat a char(n) key except for trailing spaces, and the backup does not say which row had them; check the rows that reference them"
                             .formatted(keys.getChangedRowCount(), name));
         }
         return warnings;

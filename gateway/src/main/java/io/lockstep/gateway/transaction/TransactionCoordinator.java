@@ -19,6 +19,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.type.DateTimes;
 import io.lockstep.storage.ByteKey;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -169,10 +170,14 @@ public final class TransactionCoordinator {
 
     /**
      * Precedes batches that commit outside this transaction. Its own writes stay uncommitted, unless the batches need its
-     * DDL committed, or they belong to an earlier part of a script.
+     * DDL committed, they belong to an earlier part of a script, or outside a block they may be parents of the batches.
+     *
+     * @param parentTableIds the tables that the batches reference under other shard key values
      */
-    public LoopFuture<Void> prepareBulkWrite() {
-        if (schema.mustCommitWithRows() || rows.isDetachable()) {
+    public LoopFuture<Void> prepareBulkWrite(Set<Integer> parentTableIds) {
+        boolean mayHaveWrittenParents =
+                rows.hasWrites() && parentTableIds.stream().anyMatch(rows.getUsedTableIds()::contains);
+        if (schema.mustCommitWithRows() || rows.isDetachable() || (mayHaveWrittenParents && !isInBlock())) {
             return commitWritesEarly();
         }
         savepoints.clear();

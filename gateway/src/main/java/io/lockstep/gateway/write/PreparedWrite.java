@@ -16,6 +16,7 @@ import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
@@ -31,8 +32,10 @@ import io.lockstep.storage.RowCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -190,6 +193,13 @@ public final class PreparedWrite implements ShardCall.Replanner {
     static SqlException createSchemaChangeError() {
         return new SqlException(
                 SqlState.SERIALIZATION_FAILURE, "could not serialize access due to a concurrent schema change");
+    }
+
+    Set<Integer> listRemoteParentIds() {
+        return table.foreignKeys().stream()
+                .filter(key -> !key.isLocal(table))
+                .map(ForeignKey::parentTableId)
+                .collect(Collectors.toSet());
     }
 
     int tableId() {

@@ -242,7 +242,7 @@ final class RowStreamWriter {
                 : new BulkWriter(session, write, parameters, groupedBytes, groupedBytes);
         bulkWriter = bulk;
         return session.coordinator()
-                .prepareBulkWrite()
+                .prepareBulkWrite(write.listRemoteParentIds())
                 .thenRun(() -> writtenKeys = session.coordinator().rows().findWrittenKeys())
                 .thenCompose(_ -> session.token().awaitCoverage(false))
                 .thenCompose(_ -> Futures.forEach(

@@ -38,6 +38,7 @@ public final class Execution implements RowTask {
     private RemoteReferences remoteReferences = new RemoteReferences(context);
     private int shardId;
     private int shardCount;
+    private int featureVersion;
     private Operation.@Nullable Execute operation;
     private List<CompiledPlan> plans = List.of();
     private @Nullable WriteSet writeSet;
@@ -60,6 +61,7 @@ public final class Execution implements RowTask {
     public void start(
             int shardId,
             int shardCount,
+            int featureVersion,
             Operation.Execute operation,
             List<CompiledPlan> plans,
             WriteSet writeSet,
@@ -67,6 +69,7 @@ public final class Execution implements RowTask {
         checkState(this.operation == null, "the execution has not been cleared");
         this.shardId = shardId;
         this.shardCount = shardCount;
+        this.featureVersion = featureVersion;
         this.operation = operation;
         this.plans = plans;
         this.writeSet = writeSet;
@@ -219,6 +222,10 @@ public final class Execution implements RowTask {
 
     int shardId() {
         return shardId;
+    }
+
+    int getFeatureVersion() {
+        return featureVersion;
     }
 
     int shardCount() {

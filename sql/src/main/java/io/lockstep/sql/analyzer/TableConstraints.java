@@ -9,6 +9,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.ExpressionSource;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
@@ -253,7 +254,10 @@ final class TableConstraints {
                         new Expression.Literal(1L, SqlType.BIGINT)));
     }
 
-    private static Plan trimColumns(Plan childKeys, ForeignKey key, Table child, Table parent) {
+    private Plan trimColumns(Plan childKeys, ForeignKey key, Table child, Table parent) {
+        if (analysis.getCatalog().featureVersion() < FeatureVersion.PADDED_CHILDREN) {
+            return childKeys;
+        }
         List<Expression> values = new ArrayList<>();
         for (Expression column : Plans.getColumnReferences(childKeys)) {
             values.add(

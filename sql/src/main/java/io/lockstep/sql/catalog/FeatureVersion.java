@@ -46,6 +46,9 @@ public final class FeatureVersion {
     /** A node answers statements only under a lease, which a schema change waits for. */
     public static final int SERVING_LEASES = 2;
 
+    /** A child may have trailing spaces that its {@code char(n)} parent lacks. Older leaders would not see such a child. */
+    public static final int PADDED_CHILDREN = 2;
+
     public static final int LATEST = 2;
 
     public static final VersionRange SUPPORTED = new VersionRange(OLDEST, LATEST);

@@ -14,6 +14,11 @@ import java.net.URLEncoder;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -81,6 +86,44 @@ class SessionEdgeCaseIT {
     }
 
     @Test
+    void commandLogsInWithAZeroWidthSpaceInItsPassword() throws SQLException {
+        cluster.execute("CREATE USER pasted SUPERUSER PASSWORD 'a\u200Bb'");
+        Commands.Result result = Commands.runLockstep(
+                "verify", "--url", "postgresql://pasted:a%E2%80%8Bb@127.0.0.1:" + cluster.getSqlPort(0) + "/lockstep");
+
+        knownBug.expectFailure("password authentication failed");
+        assertThat(result.exitCode()).as("%s", result.output()).isZero();
+    }
+
+    @Test
+    void lockingWriteOfSeveralValuesSurvivesANewColumn() throws Exception {
+        cluster.execute(
+                "SET lockstep.atomicity = 'per_key'",
+                "CREATE TABLE stock (k int, i int, n int, PRIMARY KEY (k, i))",
+                "INSERT INTO stock SELECT g, 1, 0 FROM generate_series(0, 31) g");
+        Queue<String> errors = new ConcurrentLinkedQueue<>();
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            Future<?> migration = executor.submit(() -> {
+                for (int i = 0; i < 150 && errors.isEmpty(); i++) {
+                    cluster.execute("ALTER TABLE stock ADD column_" + i + " int");
+                    Thread.sleep(100);
+                }
+                return null;
+            });
+            List<Future<?>> writers = IntStream.range(0, 4)
+                    .<Future<?>>mapToObj(index -> executor.submit(() -> updateStockUntil(migration, index, errors)))
+                    .toList();
+            migration.get();
+            for (Future<?> writer : writers) {
+                writer.get();
+            }
+        }
+
+        knownBug.expectIntermittentFailure("altered concurrently (already committed");
+        assertThat(errors).isEmpty();
+    }
+
+    @Test
     void savepointsShareTheNamesOfSettings() throws SQLException {
         try (SqlSession session = new SqlSession(cluster.connect(2))) {
             for (int i = 0; i < 100; i++) {
@@ -116,5 +159,24 @@ class SessionEdgeCaseIT {
 
             assertThat(failure).isNull();
         }
+    }
+
+    private static Void updateStockUntil(Future<?> migration, int writerIndex, Queue<String> errors)
+            throws SQLException {
+        String update = IntStream.range(8 * writerIndex, 8 * writerIndex + 8)
+                .mapToObj(key -> "(" + key + ", 1)")
+                .collect(Collectors.joining(
+                        ", ",
+                        "UPDATE stock SET n = n + 1 FROM (VALUES ",
+                        ") d(k, i) WHERE stock.k = d.k AND stock.i = d.i"));
+        try (SqlSession writer = new SqlSession(cluster.connect(writerIndex % 3))) {
+            writer.execute("SET lockstep.atomicity = 'per_key'");
+            while (!migration.isDone()) {
+                if (catchThrowable(() -> writer.execute(update)) instanceof Throwable failure) {
+                    errors.add(failure.getMessage());
+                }
+            }
+        }
+        return null;
     }
 }

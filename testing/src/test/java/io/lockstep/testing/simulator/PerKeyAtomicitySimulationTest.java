@@ -47,6 +47,15 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void queryStringLoadsParentsAndThenChildrenInBulk() {
+        owner.execute("CREATE TABLE cards (id int PRIMARY KEY, account_id int REFERENCES accounts)");
+        owner.execute("INSERT INTO accounts SELECT generate_series(2, 11);"
+                + " INSERT INTO cards SELECT g, g % 10 + 2 FROM generate_series(1, 300) g");
+
+        assertThat(other.execute("SELECT count(*) FROM cards")).isEqualTo("300");
+    }
+
+    @Test
     void failedBulkWriteKeepsNoPartOfOneValue() {
         assertThat(owner.query("INSERT INTO events SELECT 1, g FROM generate_series(1, 20000) g"))
                 .isEqualTo("ERROR 23514");

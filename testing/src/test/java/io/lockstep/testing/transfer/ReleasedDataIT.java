@@ -48,7 +48,13 @@ class ReleasedDataIT {
             assertContents(cluster, release);
             // A replica that cannot read its checkpoint deletes these files, and recomputes the same rows.
             blockFiles.forEach(file -> assertThat(file).exists());
-            cluster.execute("ALTER SYSTEM SET feature_version = " + FeatureVersion.LATEST);
+            cluster.execute(
+                    "CREATE TABLE units (k int, code char(3), PRIMARY KEY (k, code))",
+                    "CREATE TABLE goods (k int PRIMARY KEY, code text, FOREIGN KEY (k, code) REFERENCES units)",
+                    "INSERT INTO units VALUES (1, 'kg')");
+            String insertPaddedChild = "INSERT INTO goods VALUES (1, 'kg ')";
+            assertThatThrownBy(() -> cluster.execute(insertPaddedChild)).hasMessageContaining("violates foreign key");
+            cluster.execute("ALTER SYSTEM SET feature_version = " + FeatureVersion.LATEST, insertPaddedChild);
             if (release.equals(VERSION_1_RELEASE)) {
                 String token =
                         Files.readString(cluster.directory().resolve("token")).strip();
