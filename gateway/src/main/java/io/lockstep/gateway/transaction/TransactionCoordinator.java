@@ -175,8 +175,8 @@ public final class TransactionCoordinator {
      * @param parentTableIds the tables that the batches reference under other shard key values
      */
     public LoopFuture<Void> prepareBulkWrite(Set<Integer> parentTableIds) {
-        boolean mayHaveWrittenParents =
-                rows.hasWrites() && parentTableIds.stream().anyMatch(rows.getUsedTableIds()::contains);
+        boolean mayHaveWrittenParents = rows.hasWrites()
+                && parentTableIds.stream().anyMatch(id -> rows.getUsedTableIds().contains(id.intValue()));
         if (schema.mustCommitWithRows() || rows.isDetachable() || (mayHaveWrittenParents && !isInBlock())) {
             return commitWritesEarly();
         }
