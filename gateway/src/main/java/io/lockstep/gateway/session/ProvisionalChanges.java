@@ -13,6 +13,7 @@ import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.UndoRecord;
+import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.WritePlan;
 import java.util.List;
 import java.util.Set;
@@ -37,10 +38,8 @@ public final class ProvisionalChanges {
     private boolean usesOwnWrites;
     /** Whether the transaction has, since its first change, written a table whose rows a rollback keeps. */
     private boolean hasLastingWrites;
-    /** Whether one of those writes may have removed data. */
-    private boolean hasLastingRemovals;
-    /** Whether it has written a new or changed table, where a rollback may discard the data. */
-    private boolean hasWritesToChangedTables;
+
+    private RowMoves moves = new RowMoves();
 
     ProvisionalChanges(Session session, TableLocks tableLocks) {
         this.session = session;
@@ -89,19 +88,15 @@ public final class ProvisionalChanges {
     }
 
     /** Records a write under the published {@code catalog}, which has passed {@link #checkInEffect}. */
-    public void recordWrite(Catalog catalog, WritePlan write) {
+    public void recordWrite(Catalog catalog, WritePlan write, Supplier<List<Plan.Scan>> sourceScans) {
         TableLock held = findLock(catalog);
         Table table = catalog.findTable(write.tableId());
         if (held == null || table == null) {
             return;
         }
         UndoRecord undo = requireNonNull(held.undo());
-        hasWritesToChangedTables |= undo.changedIds().contains(table.id());
-        if (!undo.discardsRows(table)) {
-            hasLastingWrites = true;
-            hasLastingRemovals |=
-                    write instanceof WritePlan.Delete || !listAssignments(write).isEmpty();
-        }
+        hasLastingWrites |= !undo.discardsRows(table);
+        moves.recordWrite(catalog, held, table, write, listAssignments(write), sourceScans.get());
         hasDependentWrites |= undo.restoresConstraints(table);
         if (!hasDependentWrites && removesKeys(table, write)) {
             Set<Integer> parentIds = undo.listRestoredParentIds(catalog);
@@ -120,8 +115,8 @@ public final class ProvisionalChanges {
     }
 
     /** Returns whether a rollback could discard the only copy of data that the transaction's writes have moved. */
-    boolean mayHaveMovedData() {
-        return hasLastingRemovals && hasWritesToChangedTables;
+    boolean hasMovedData() {
+        return moves.hasMovedData();
     }
 
     void recordUseOfOwnWrites() {
@@ -203,7 +198,6 @@ public final class ProvisionalChanges {
         hasDependentWrites = false;
         usesOwnWrites = false;
         hasLastingWrites = false;
-        hasLastingRemovals = false;
-        hasWritesToChangedTables = false;
+        moves = new RowMoves();
     }
 }

@@ -31,9 +31,6 @@ public final class SchemaTransaction implements SchemaParticipant {
     private ChangePreconditions commitPreconditions = ChangePreconditions.NONE;
     private boolean commitsBeforeRows;
 
-    /** Whether the provisional changes began with one that discards no data. */
-    private boolean startsWithoutDiscarding;
-
     SchemaTransaction(Session session) {
         this.session = session;
         this.tableLocks = new TableLocks(session);
@@ -100,7 +97,6 @@ public final class SchemaTransaction implements SchemaParticipant {
                 // Otherwise, the later parts could not commit the earlier DDL without this one.
                 return coordinator.commitSchemaEarly().thenCompose(_ -> applyChange(catalog, change, validations));
             }
-            startsWithoutDiscarding = !isFirst || !discards;
         }
         boolean isWholeTransaction = !isActive()
                 && !coordinator.rows().isActive()
@@ -146,7 +142,12 @@ public final class SchemaTransaction implements SchemaParticipant {
             return false;
         }
         // From a DROP or TRUNCATE on, an error must restore the old rows.
-        return !discardsData() || (startsWithoutDiscarding && provisionalChanges.mayHaveMovedData());
+        return !discardsData();
+    }
+
+    @Override
+    public boolean hasMovedData() {
+        return provisionalChanges.hasMovedData();
     }
 
     @Override

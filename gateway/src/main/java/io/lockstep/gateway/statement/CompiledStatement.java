@@ -174,6 +174,11 @@ final class CompiledStatement {
         };
     }
 
+    /** Returns the scans of a query, or of a write's source and subqueries. */
+    List<Plan.Scan> listSourceScans() {
+        return Plans.getScans(listAccessPlans(catalog).getLast());
+    }
+
     /** Returns whether {@code other} has the same definition of everything that the statement reads and writes. */
     boolean accessesSameRelationsIn(Catalog other) {
         return listAccessPlans(catalog).stream().allMatch(plan -> scansSameRelationsIn(other, plan));

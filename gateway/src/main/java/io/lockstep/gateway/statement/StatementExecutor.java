@@ -264,7 +264,9 @@ public final class StatementExecutor {
         session.schema().provisionalChanges().checkInEffect(statement.catalog());
         WritePlan write = statement.findWritePlan();
         if (write != null) {
-            session.schema().provisionalChanges().recordWrite(transaction.getPublishedCatalog(), write);
+            session.schema()
+                    .provisionalChanges()
+                    .recordWrite(transaction.getPublishedCatalog(), write, statement::listSourceScans);
         }
         return session.schema().tableLocks().findConflict(statement.catalog(), statement::conflictsWith);
     }

@@ -26,6 +26,9 @@ public interface SchemaParticipant extends Participant {
     /** Returns whether the transaction's rows must not commit early while the schema changes can still be aborted. */
     boolean mustCommitWithRows();
 
+    /** Returns whether an abort would discard the only copy of data whose original the transaction's writes remove. */
+    boolean hasMovedData();
+
     /** Returns whether an abort would restore dropped or truncated rows or columns. */
     boolean discardsData();
 }

@@ -127,9 +127,11 @@ public final class TransactionCoordinator {
 
     /** Outside a block, commits the DDL and the writes so far, and continues. */
     public LoopFuture<Void> commitSchemaEarly() {
-        if (isInBlock() || !schema.isActive()) {
-            return LoopFuture.DONE;
-        }
+        return isInBlock() || !schema.isActive() ? LoopFuture.DONE : commitRowsAndSchemaEarly();
+    }
+
+    private LoopFuture<Void> commitRowsAndSchemaEarly() {
+        savepoints.clear();
         boolean hasRowChanges = rows.hasWrites();
         return commitRowsAndSchema().thenRun(() -> {
             hasCommittedSchema = true;
@@ -177,7 +179,10 @@ public final class TransactionCoordinator {
     public LoopFuture<Void> prepareBulkWrite(Set<Integer> parentTableIds) {
         boolean mayHaveWrittenParents = rows.hasWrites()
                 && parentTableIds.stream().anyMatch(id -> rows.getUsedTableIds().contains(id.intValue()));
-        if (schema.mustCommitWithRows() || rows.isDetachable() || (mayHaveWrittenParents && !isInBlock())) {
+        if (schema.mustCommitWithRows()
+                || schema.hasMovedData()
+                || rows.isDetachable()
+                || (mayHaveWrittenParents && !isInBlock())) {
             return commitWritesEarly();
         }
         savepoints.clear();
@@ -273,14 +278,18 @@ public final class TransactionCoordinator {
 
     /** {@code isDependent} means that the writes must not outlast a rollback of the schema changes. */
     private LoopFuture<Void> commitEarly(boolean isDependent) {
-        if (isDependent) {
-            if (isInBlock() || schema.discardsData()) {
+        if (isDependent || schema.hasMovedData()) {
+            // Moved data outweighs the undo of the DDL, but a block must not silently lose its locks.
+            boolean canCommitSchema = schema.hasMovedData()
+                    ? !isInBlock() || !rows.hasKeyWithoutWrites()
+                    : !isInBlock() && !schema.discardsData();
+            if (!canCommitSchema) {
                 throw new SqlException(
                                 SqlState.ACTIVE_SQL_TRANSACTION,
                                 "this statement commits rows early, but they depend on a schema change that can still be rolled back")
                         .withHint("Run COMMIT after the schema change.");
             }
-            return commitSchemaEarly();
+            return commitRowsAndSchemaEarly();
         }
         savepoints.clear();
         hasRowsBeforeDdl = false;

@@ -97,8 +97,33 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
         int copyCount =
                 session.queryInt("SELECT count(*) FROM orders") + session.queryInt("SELECT count(*) FROM archive");
 
-        knownBug.expectFailure("but was: 0");
         assertThat(copyCount).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            TRUNCATE archive; INSERT INTO archive TABLE stock; DELETE FROM stock                       | sum(n) FROM archive
+            CREATE TABLE copies (id int PRIMARY KEY, n int); INSERT INTO copies TABLE stock; DELETE FROM stock | sum(n) FROM copies
+            ALTER TABLE stock ADD m int; UPDATE stock SET m = n, n = NULL                              | sum(m) FROM stock
+            """)
+    void rollbackKeepsTheDataThatBulkWritesMoved(String move, String sum) {
+        createStock();
+
+        session.execute("BEGIN; " + move, "ROLLBACK");
+
+        assertThat(session.execute("SELECT " + sum)).isEqualTo("5000");
+    }
+
+    @Test
+    void rollbackUndoesTheDdlOfABackfill() {
+        createStock();
+
+        session.execute(
+                "BEGIN; ALTER TABLE stock ADD m int; UPDATE stock SET m = n; TRUNCATE archive; INSERT INTO archive SELECT id, m FROM stock",
+                "ROLLBACK");
+
+        assertThat(session.query("SELECT m FROM stock")).isEqualTo("ERROR 42703");
+        assertThat(session.execute("TABLE archive")).isEqualTo("0,0");
     }
 
     @Test
@@ -171,5 +196,13 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
                 session.query("SELECT pg_sleep(0.01); SET statement_timeout = '200ms'; SELECT pg_sleep(2); SELECT 1");
 
         assertThat(result).isEqualTo("ERROR 57014");
+    }
+
+    private void createStock() {
+        session.execute(
+                "SET lockstep.atomicity = 'per_key'",
+                "CREATE TABLE stock (id int PRIMARY KEY, n int); CREATE TABLE archive (id int PRIMARY KEY, n int)",
+                "INSERT INTO stock SELECT g, 1 FROM generate_series(1, 5000) g",
+                "INSERT INTO archive VALUES (0, 0)");
     }
 }
