@@ -18,3 +18,15 @@ needed.
 that never reads it. A drain waits if no other replica has the cut. Both end after 60 minutes. Spans accumulate while a pin lasts.
 
 **Tests.** `SnapshotLifetimeSimulationTest`, and `MergedCutsSimulationTest.pinnedCutOutlivesTheHistoryRetention`.
+
+## A pinned generation failed a live view
+
+**Found by** an independent model tester of views, as a lead. On nodes of 1g, a dropped view with 36 MB of directories was pinned by a read-only
+transaction. A live view that grew to 70 MB was then discarded on every node, and so were its rebuilds, although it fitted alone.
+
+**Cause.** `MemoryBudget` failed the largest replica, whatever its use.
+
+**Fix.** It fails retired replicas first, if the others fit. Such a replica reports no pin, so the controller removes it. Its readers get the error of
+an expired cut. Cached blocks need no such rule: those that nobody reads are the first to be evicted.
+
+**Test.** `SnapshotLifetimeSimulationTest.droppedViewReleasesItsMemoryBeforeALiveViewFails`.

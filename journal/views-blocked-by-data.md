@@ -19,8 +19,14 @@ views catch up. `ProjectorLimitsTest.computedRowsCountUntilTheyAreUsed` shows th
 
 **Cause.** The error row of a key over 4 MiB had no key, so it applied to the whole index.
 
-**Fix.** From compiler version 4 it has the first 4 MiB of the key, which sort next to the whole key. A read widens a longer bound to that prefix.
-Only reads that include the row, or one with the same prefix, fail. The test is `ViewEvaluationSimulationTest.longIndexKeyFailsOnlyTheReadsOfItsRow`.
+**Fix.** From compiler version 4 it has the first KiB of the key, which sorts next to the whole key. A read with a longer bound also checks the errors
+that have exactly that prefix. Only reads that include the row, or a key with the same prefix, fail. The test is
+`ViewEvaluationSimulationTest.longIndexKeyFailsOnlyTheReadsOfItsRow`.
+
+**A regression of the first fix**, found by an independent model tester of views. The prefix had 4 MiB. Errors whose keys differed only near its end put
+separators of that length into the directory, which is never evicted, so 80 such rows on nodes of 1g discarded every replica and gave `53200`. Keys
+that differed early did not. `manyLongIndexKeysKeepTheirReplicas` is the test. Widening the whole range to the short prefix would have let a division
+by zero fail the reads of other keys with that prefix, which `failedRowDoesNotFailAKeyWithTheSameLongPrefix` guards against.
 
 ## What remains
 

@@ -177,6 +177,30 @@ class ViewRecoveryTest {
     }
 
     @Test
+    void keepsTheLastReplicaAfterATransientReadErrorInACopy() throws IOException {
+        var views = new SimulatedViews(1, LARGE_MEMORY_BYTES);
+        views.writeFor(Duration.ofSeconds(3));
+        SimulatedDisk disk = views.simulation.node(1).disk();
+        var audit = new ViewAuditClient(views.simulation.node(GATEWAY_NODE_ID).process(), 0);
+        views.call(
+                GATEWAY_NODE_ID,
+                (_, onResult) -> audit.quarantine(REPLICA, () -> onResult.accept(true), ViewRecoveryTest::throwError));
+        Supplier<List<String>> blockPaths = () -> disk.list(DIRECTORY).stream()
+                .filter(name -> name.startsWith("blocks-"))
+                .map(name -> DIRECTORY + "/" + name)
+                .toList();
+        views.simulation.runUntil(() -> disk.list(DIRECTORY).contains("root"), SimulatedViews.TIMEOUT);
+
+        blockPaths.get().forEach(path -> disk.setUnreadableOffset(path, 0));
+        views.simulation.runFor(Duration.ofSeconds(2));
+        blockPaths.get().forEach(path -> disk.setUnreadableOffset(path, -1));
+        views.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(views.findProgress(1).orElseThrow().failure()).isNull();
+        assertServesLatestCutAlone(views);
+    }
+
+    @Test
     void replacesCorruptStoreWithoutFailingReads() throws IOException {
         var views = new SimulatedViews(1, SMALL_MEMORY_BYTES);
         views.writeFor(Duration.ofSeconds(3));

@@ -123,7 +123,7 @@ public final class SpineEncoder extends Operator {
         }
         // A reset keeps the bytes of the key.
         change.reset(partition, ChangeFormat.ERROR_CHANNEL, input.weight());
-        change.key().setSize(ChangeFormat.MAX_KEY_BYTES);
+        change.key().setSize(ChangeFormat.TRUNCATED_KEY_BYTES);
         change.setValue(ChangeFormat.ERROR_CODEC.encode(StepContext.KEY_TOO_LONG));
         sink.accept(change);
     }

@@ -26,6 +26,9 @@ public final class ChangeFormat {
     /** A row with a longer index or lookup key becomes an error row. */
     public static final int MAX_KEY_BYTES = 4 << 20;
 
+    /** The error row of a longer index key has this many of its bytes, which a replica may have to keep in memory. */
+    public static final int TRUNCATED_KEY_BYTES = 1 << 10;
+
     public static final ErrorRowCodec ERROR_CODEC = new ErrorRowCodec();
 
     private ChangeFormat() {}

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointDownload {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointDownload.class);
     private static final long FETCH_TIMEOUT_NANOS = SECONDS.toNanos(2);
-    private static final int MAX_ATTEMPTS = 3;
+    static final int MAX_ATTEMPTS = 3;
 
     private final RpcEndpoint rpc;
     private final Address server;

@@ -42,6 +42,7 @@ public final class CheckpointServer {
         final CheckpointReader reader;
         Cancellable idleTimer = Cancellable.NONE;
         boolean isReading;
+        int consecutiveFailureCount;
 
         Transfer(CheckpointReader reader) {
             this.reader = reader;
@@ -86,22 +87,34 @@ public final class CheckpointServer {
         }
         transfer.isReading = true;
         transfer.idleTimer.cancel();
-        Consumer<Message> finish = response -> {
-            transfer.isReading = false;
-            // The snapshot outlives the last page, so that a duplicated request cannot open a different one.
-            transfer.idleTimer = loop.schedule(IDLE_TIMEOUT_NANOS, () -> {
-                transfers.remove(fetch.transferId());
-                closeReader(transfer.reader);
-            });
-            responder.accept(response);
-            runningReadCount--;
-            startNextRead();
-        };
-        waitingReads.add(() -> loop.runBlocking(() -> readPage(transfer.reader, fetch), finish, failure -> {
-            LOG.warn("Cannot read the checkpoint for transfer {}", fetch.transferId(), failure);
-            finish.accept(new Refused());
-            onReadFailure.accept(fetch, failure);
-        }));
+        waitingReads.add(() -> loop.runBlocking(
+                () -> readPage(transfer.reader, fetch),
+                page -> {
+                    transfer.consecutiveFailureCount = 0;
+                    responder.accept(page);
+                    finishRead(transfer, fetch);
+                },
+                failure -> {
+                    LOG.warn("Cannot read the checkpoint for transfer {}", fetch.transferId(), failure);
+                    finishRead(transfer, fetch);
+                    // The error may be transient and this the last replica. Without a response, the request is
+                    // repeated.
+                    if (++transfer.consecutiveFailureCount >= CheckpointDownload.MAX_ATTEMPTS) {
+                        responder.accept(new Refused());
+                        onReadFailure.accept(fetch, failure);
+                    }
+                }));
+        startNextRead();
+    }
+
+    private void finishRead(Transfer transfer, Fetch fetch) {
+        transfer.isReading = false;
+        // The snapshot outlives the last page, so that a duplicated request cannot open a different one.
+        transfer.idleTimer = loop.schedule(IDLE_TIMEOUT_NANOS, () -> {
+            transfers.remove(fetch.transferId());
+            closeReader(transfer.reader);
+        });
+        runningReadCount--;
         startNextRead();
     }
 

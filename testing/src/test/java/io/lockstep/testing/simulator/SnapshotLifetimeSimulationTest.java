@@ -114,6 +114,24 @@ class SnapshotLifetimeSimulationTest extends ScriptedSimulationBase {
         assertThat(simulation.node(0).disk().list("views")).hasSize(1);
     }
 
+    /** Keys with a long common prefix fill the directories, of which either view's would fit alone. */
+    @Test
+    void droppedViewReleasesItsMemoryBeforeALiveViewFails() {
+        String query = "SELECT repeat('x', 300000) || id::text AS body, id FROM ";
+        session.execute(
+                "SET lockstep.atomicity = 'per_key'",
+                "CREATE TABLE documents (id int PRIMARY KEY)",
+                "INSERT INTO orders SELECT generate_series(1, 14)",
+                "CREATE MATERIALIZED VIEW dropped AS " + query + "orders",
+                "CREATE MATERIALIZED VIEW live AS " + query + "documents");
+        openSession(1).execute("BEGIN READ ONLY", "SELECT count(id) FROM dropped");
+        session.execute("DROP MATERIALIZED VIEW dropped", "INSERT INTO documents SELECT generate_series(1, 22)");
+        runForSeconds(30);
+
+        assertThat(session.query("SELECT count(id) FROM live")).isEqualTo("22");
+        assertThat(simulation.node(0).disk().list("views")).hasSize(1);
+    }
+
     @Test
     void readOnlyTransactionOutlivesTheDrainOfItsOnlyReplica() {
         session = startCluster(4);

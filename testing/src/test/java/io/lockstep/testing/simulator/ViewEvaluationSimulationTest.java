@@ -165,6 +165,37 @@ class ViewEvaluationSimulationTest extends ScriptedSimulationBase {
         assertThat(session.query("SELECT count(*) FROM bodies")).isEqualTo("2");
     }
 
+    /** The directory, which cannot be evicted, holds as much of an error's key as it shares with its neighbour. */
+    @Test
+    void manyLongIndexKeysKeepTheirReplicas() {
+        session.execute(
+                "CREATE TABLE documents (id int PRIMARY KEY, size int)",
+                "CREATE MATERIALIZED VIEW bodies AS"
+                        + " SELECT repeat('x', size) || id::text || repeat('x', size / 10) AS body, id FROM documents",
+                "INSERT INTO documents VALUES (0, 1)");
+        for (int id = 1; id <= 10; id++) {
+            session.execute("INSERT INTO documents VALUES (" + id + ", 4000000)");
+        }
+        runForSeconds(30);
+
+        assertThat(session.query("SELECT id FROM bodies WHERE body = 'x0'")).isEqualTo("0");
+        assertThat(session.query("SELECT count(*) FROM bodies")).isEqualTo("ERROR 54000");
+    }
+
+    @Test
+    void failedRowDoesNotFailAKeyWithTheSameLongPrefix() {
+        session.execute(
+                "CREATE TABLE documents (id int PRIMARY KEY)",
+                "CREATE MATERIALIZED VIEW bodies AS"
+                        + " SELECT repeat('x', 3000) || id::text AS body, 1 / id AS ratio FROM documents",
+                "INSERT INTO documents VALUES (0)",
+                "INSERT INTO documents VALUES (1)");
+        String query = "SELECT ratio FROM bodies WHERE body = repeat('x', 3000) || ";
+
+        assertThat(session.query(query + "'1'")).isEqualTo("1");
+        assertThat(session.query(query + "'0'")).isEqualTo("ERROR 22012");
+    }
+
     @Test
     void acceptedRowDoesNotBlockAView() {
         session.execute(

@@ -310,25 +310,28 @@ final class PageScanner {
 
     private void checkErrors(IndexTables tables, byte[] from, byte @Nullable [] to, long cut) {
         if (tables.mayHaveErrors()) {
-            throwFirstError(tables.getPartitionErrors(), EMPTY, null, cut);
-            // The error of a key that is too long has only its prefix, so the range must include that of a longer
-            // bound.
-            throwFirstError(
-                    tables.getRangeErrors(),
-                    truncateKey(from),
-                    to != null && to.length > ChangeFormat.MAX_KEY_BYTES ? KeyCodec.prefixEnd(truncateKey(to)) : to,
-                    cut);
+            throwFirstError(tables.getPartitionErrors(), EMPTY, null, cut, false);
+            throwFirstError(tables.getRangeErrors(), from, to, cut, false);
+            checkTruncatedErrors(tables, from, cut);
+            checkTruncatedErrors(tables, to, cut);
         }
     }
 
-    private static byte[] truncateKey(byte[] key) {
-        return key.length > ChangeFormat.MAX_KEY_BYTES ? Arrays.copyOf(key, ChangeFormat.MAX_KEY_BYTES) : key;
+    /** The error of a key that is too long has only its prefix, so the key may lie on either side of a longer bound. */
+    private void checkTruncatedErrors(IndexTables tables, byte @Nullable [] bound, long cut) {
+        if (bound != null && bound.length > ChangeFormat.TRUNCATED_KEY_BYTES) {
+            byte[] prefix = Arrays.copyOf(bound, ChangeFormat.TRUNCATED_KEY_BYTES);
+            throwFirstError(tables.getRangeErrors(), prefix, KeyCodec.prefixEnd(prefix), cut, true);
+        }
     }
 
-    private void throwFirstError(SortedTable errors, byte[] from, byte @Nullable [] to, long cut) {
+    private void throwFirstError(
+            SortedTable errors, byte[] from, byte @Nullable [] to, long cut, boolean requiresTruncatedKey) {
         cursor.open(errors, from, to, false, cut);
         while (cursor.next()) {
-            if (cursor.getWeight() > 0) {
+            if (cursor.getWeight() > 0
+                    && (!requiresTruncatedKey
+                            || cursor.getRowStart() - cursor.getKeyStart() == ChangeFormat.TRUNCATED_KEY_BYTES)) {
                 var encoded = new ByteReader(
                         access.getBytes(), cursor.getRowStart(), cursor.getRowEnd() - cursor.getRowStart());
                 throw new SqlException(ChangeFormat.ERROR_CODEC.read(encoded));

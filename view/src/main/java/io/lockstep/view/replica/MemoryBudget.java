@@ -92,14 +92,21 @@ public final class MemoryBudget {
         return exhaustedRoundCount > 0 && exhaustedRoundCount < EVICTION_ROUNDS_PER_PASS;
     }
 
-    /** Subtracts the metadata from the cache's limit, and fails the largest replica if too much cannot be evicted. */
+    /**
+     * Subtracts the metadata from the cache's limit, and fails the largest replica if too much cannot be evicted. That
+     * is a retired one, which only serves old cuts, if the others fit.
+     */
     public void onTick(List<ReplicaWriter> writers) {
         ToLongFunction<ReplicaWriter> getBytes = writer -> writer.getTables().getUnevictableBytes();
         long indexBytes = sum(writers, BlockTable::getIndexBytes);
         long totalBytes = writers.stream().mapToLong(getBytes).sum();
         arenaLimit = Math.max(budgetBytes / 4 + indexBytes, budgetBytes - (totalBytes - indexBytes));
         if (totalBytes > maxUnevictableBytes) {
-            Collections.max(writers, Comparator.comparingLong(getBytes)).fail(createOversizedError(totalBytes));
+            List<ReplicaWriter> retired =
+                    writers.stream().filter(ReplicaWriter::isRetired).toList();
+            long retiredBytes = retired.stream().mapToLong(getBytes).sum();
+            List<ReplicaWriter> candidates = totalBytes - retiredBytes <= maxUnevictableBytes ? retired : writers;
+            Collections.max(candidates, Comparator.comparingLong(getBytes)).fail(createOversizedError(totalBytes));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.lockstep.view.replica;
 
+import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamId;
@@ -136,6 +137,12 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     boolean isWriting() {
         return checkpointer.isWriting();
+    }
+
+    /** Returns whether the dataflow has been replaced or dropped. */
+    boolean isRetired() {
+        Dataflow dataflow = context.cluster().metadata().dataflows().get(definition.id());
+        return dataflow == null || dataflow.state() == Dataflow.State.RETIRED;
     }
 
     void fail(Exception cause) {
