@@ -41,6 +41,10 @@ final class KeyTransaction implements Consumer<ShardResult> {
     @Nullable
     SqlError error;
 
+    /** Present while it has all calls of this key, and they may run again. */
+    @Nullable
+    ReplayLog replayLog;
+
     private final RequestRound round;
 
     /** The index of the first write among the statements in effect. */
@@ -101,6 +105,7 @@ final class KeyTransaction implements Consumer<ShardResult> {
             hasWrites = false;
         }
         queuedCalls.clear();
+        replayLog = null;
         error = null;
     }
 

@@ -92,7 +92,7 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
         context.recordResult(result);
         if (commits || targets.size() == 1 || tryHoldResults(key, result)) {
             key.recordResult(result, commits);
-            if (result.isStalePlan() && tryReplan(key)) {
+            if (result.isStalePlan() ? tryReplan(key) : tryReplay(key)) {
                 return;
             }
         }
@@ -159,7 +159,25 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
         if (staleWrites.isEmpty()) {
             return false;
         }
-        ShardCall.replanAll(context, staleWrites).addCallback((_, cause) -> {
+        resendAfter(ShardCall.replanAll(context, staleWrites), key);
+        return true;
+    }
+
+    /** Runs the writes of {@code key} again if a schema change has failed their commit, since other keys may have committed. */
+    private boolean tryReplay(KeyTransaction key) {
+        ReplayLog log = key.replayLog;
+        if (log == null || !commits || targets.size() == 1 || !ShardResult.SCHEMA_CHANGED.equals(key.error)) {
+            return false;
+        }
+        key.replayLog = null;
+        key.queuedCalls.clear();
+        key.queuedCalls.addAll(log.getWrites());
+        resendAfter(log.resetTransaction(key.shardTransaction), key);
+        return true;
+    }
+
+    private void resendAfter(LoopFuture<?> preparation, KeyTransaction key) {
+        preparation.addCallback((_, cause) -> {
             if (cause != null) {
                 key.error = Futures.toSqlError(cause);
             }
@@ -168,7 +186,6 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
                 sendNextRequests();
             }
         });
-        return true;
     }
 
     /** Counts the rows of {@code result}, or fails {@code key} with 53200. A rollback then undoes its statements. */

@@ -44,6 +44,7 @@ public final class RowParticipant implements Participant {
     private static final int MAX_CONCURRENT_REQUESTS = 256;
     private static final int FULL_CALL_COUNT = 1024;
     private static final long FULL_BYTES = 1 << 20;
+    private static final long MAX_REPLAY_BYTES = 4 << 20;
     private static final ByteKey NO_KEY = new ByteKey(new byte[0]);
 
     /** Up to this many keys are locked one after another, so that applications can avoid deadlocks by their order. */
@@ -73,6 +74,7 @@ public final class RowParticipant implements Participant {
     private boolean isPrepared;
     private boolean locksInKeyOrder;
     private boolean isDetachable;
+    private boolean allowsReplay;
 
     /** Commits the participant that this one has succeeded. It precedes the first {@link #flush}. */
     private @Nullable Supplier<LoopFuture<Void>> precedingCommit;
@@ -145,6 +147,7 @@ public final class RowParticipant implements Participant {
         KeyTransaction key = findKey(shardKey);
         if (key == null) {
             key = beginKeyTransaction(shardKey);
+            key.replayLog = allowsReplay ? new ReplayLog() : null;
             keys.add(key);
             if (keysByValue != null) {
                 keysByValue.put(shardKey, key);
@@ -161,7 +164,20 @@ public final class RowParticipant implements Participant {
             long callBytes = call.countPackedBytes();
             unsentBytes += callBytes;
             totalBytes += callBytes;
+            if (totalBytes > MAX_REPLAY_BYTES) {
+                key.replayLog = null;
+            } else if (key.replayLog != null) {
+                key.replayLog.addCall(call);
+            }
         }
+    }
+
+    /**
+     * Sets whether the writes under keys that are added from now on run again if a schema change fails their commit. That
+     * is correct only for one statement whose results the client has not received.
+     */
+    public void setAllowsReplay(boolean isAllowed) {
+        allowsReplay = isAllowed;
     }
 
     /** Confirms that every key is still locked. Requires a flush. */
@@ -360,6 +376,7 @@ public final class RowParticipant implements Participant {
         if (!keys.isEmpty()) {
             spareKey = keys.getFirst();
             spareKey.shardKey = NO_KEY;
+            spareKey.replayLog = null;
             keys.clear();
             keysByValue = null;
         }
@@ -369,6 +386,7 @@ public final class RowParticipant implements Participant {
         isPrepared = false;
         locksInKeyOrder = false;
         isDetachable = false;
+        allowsReplay = false;
         precedingCommit = null;
         return this;
     }

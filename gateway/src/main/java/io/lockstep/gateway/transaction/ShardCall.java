@@ -24,6 +24,7 @@ public final class ShardCall extends ShardStatement implements WriteOutcome {
 
     private final @Nullable Replanner replanner;
     private long queuePosition;
+    private boolean retainsRows;
     private @Nullable StatementResult result;
 
     private ShardCall(
@@ -88,7 +89,14 @@ public final class ShardCall extends ShardStatement implements WriteOutcome {
     void setResult(StatementResult value) {
         result = value;
         // A statement keeps all its calls, whose rows may add up to the size of a transaction.
-        rows = null;
+        if (!retainsRows) {
+            rows = null;
+        }
+    }
+
+    /** Allows this call to be sent again after it has succeeded. */
+    void retainRows() {
+        retainsRows = true;
     }
 
     /**

@@ -106,8 +106,10 @@ final class LockingWrite {
         addedKeys = keys.stream()
                 .filter(key -> !getRows().getLockedKeys().contains(key))
                 .toList();
+        getRows().setAllowsReplay(canRetryConflict() && session.settings().isPerKey());
         locks.enqueueLocks(session, orderedKeys);
         return Futures.call(() -> body.apply(this))
+                .whenComplete((_, _) -> getRows().setAllowsReplay(false))
                 .thenCompose(this::finishAttempt)
                 .exceptionallyCompose(this::retry);
     }

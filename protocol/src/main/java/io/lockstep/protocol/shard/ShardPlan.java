@@ -117,6 +117,11 @@ public final class ShardPlan {
         return tableId;
     }
 
+    /** Returns {@link Definition#tables}. */
+    public List<Table> decodeTables() {
+        return decode(encoded).tables();
+    }
+
     /** Returns null for a query. */
     public @Nullable WritePlan write() {
         return write;

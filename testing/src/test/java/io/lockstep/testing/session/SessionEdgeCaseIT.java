@@ -119,7 +119,6 @@ class SessionEdgeCaseIT {
             }
         }
 
-        knownBug.expectIntermittentFailure("already committed");
         assertThat(errors).isEmpty();
     }
 

@@ -1,5 +1,6 @@
 package io.lockstep.testing.simulator;
 
+import io.lockstep.simulation.SimulatedNetwork;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -59,6 +60,33 @@ class WriteLocksSimulationTest extends ScriptedSimulationBase {
 
         assertThat(writer.awaitResult()).isEqualTo("2");
         assertThat(other.execute("SELECT count(*) FROM orders WHERE k = 7")).isEqualTo("2");
+    }
+
+    @Test
+    void autocommitWriteFinishesAfterAColumnIsAddedBetweenItsCommits() {
+        int firstKey = writer.findKeyOfShard(0);
+        int delayedKey = writer.findKeyOfShard(1);
+        writer.execute(PER_KEY, "INSERT INTO orders VALUES (%d, 5, 0), (%d, 5, 0)".formatted(firstKey, delayedKey));
+        int delayedNodeId = writer.queryInt("SELECT leader_node_id FROM lockstep.shards WHERE shard_id = 1");
+        SimulatedNetwork network = simulation.network();
+        network.setInterceptor((sender, destination, message) -> {
+            if (sender.nodeId() != GATEWAY_ID || destination.nodeId() != delayedNodeId) {
+                return message;
+            }
+            simulation.schedule(Duration.ofMillis(400).toNanos(), () -> network.deliver(sender, destination, message));
+            return null;
+        });
+
+        writer.sendQuery("UPDATE orders SET total = total + 1 FROM (VALUES (%d), (%d)) v (id) WHERE k = id AND i = 5 RETURNING total"
+                .formatted(firstKey, delayedKey));
+        while (other.queryInt("SELECT total FROM orders WHERE i = 5 AND k = " + firstKey) == 0 && !writer.hasResponse()) {
+            simulation.runFor(Duration.ofMillis(1));
+        }
+        assertThat(other.queryInt("SELECT total FROM orders WHERE i = 5 AND k = " + delayedKey)).isEqualTo(0);
+        other.execute("ALTER TABLE orders ADD COLUMN note text DEFAULT 'new'");
+
+        assertThat(writer.awaitResult()).isEqualTo("1;1");
+        assertThat(other.execute("SELECT total, note FROM orders WHERE i = 5")).isEqualTo("1,new;1,new");
     }
 
     @Test
