@@ -28,7 +28,9 @@ import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.SqlType;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -194,11 +196,20 @@ final class CompiledStatement {
                 || listAccessPlans(catalog).stream().anyMatch(plan -> lock.blocksRead(catalog, plan));
     }
 
+    /** Returns whether the statement reads a view that writes to {@code tableIds} can change, also by a cascade. */
+    boolean readsViewOf(IntSet tableIds) {
+        return accessesRows()
+                && listSourceScans().stream()
+                        .filter(Plan.ViewScan.class::isInstance)
+                        .flatMap(view -> Plans.getScans(Plans.expandScans(view, catalog)).stream())
+                        .anyMatch(scan -> scan instanceof Plan.TableScan(Table table, var _)
+                                && Arrays.stream(ShardPlan.listLockGroup(catalog, table.id()))
+                                        .anyMatch(tableIds::contains));
+    }
+
     /** Requires {@link #accessesRows}. */
     boolean readsViews() {
-        return listAccessPlans(catalog).stream()
-                .flatMap(plan -> Plans.getScans(plan).stream())
-                .anyMatch(Plan.ViewScan.class::isInstance);
+        return listSourceScans().stream().anyMatch(Plan.ViewScan.class::isInstance);
     }
 
     @Nullable

@@ -52,15 +52,17 @@ final class Cursors {
     }
 
     static LoopFuture<Void> declare(
-            Session session, StatementRegistry registry, Command.DeclareCursor command, Portal declaration) {
+            Session session,
+            StatementRegistry registry,
+            CompiledStatement statement,
+            Command.DeclareCursor command,
+            Portal declaration) {
         if (!command.isHoldable()) {
             session.coordinator().checkInBlock("DECLARE CURSOR");
         }
-        LoopFuture<RowSource> source =
-                openQuery(session, declaration.statement().compiled(), declaration);
+        LoopFuture<RowSource> source = openQuery(session, statement, declaration);
         // Reading later would outlive the transaction's cut, or see the transaction's later writes.
-        if (command.isHoldable()
-                || declaration.statement().compiled().getQuery().isKeyedRead(session)) {
+        if (command.isHoldable() || statement.getQuery().isKeyedRead(session)) {
             source = source.thenCompose(rows -> RowSources.collectRows(session, rows))
                     .thenApply(rows -> RowSources.holdRows(session, rows));
         }

@@ -39,6 +39,7 @@ public final class ParsedStatement {
     private final List<SqlType> declaredTypes;
     private final int textLength;
     private final long syntaxBytes;
+    private final boolean expandsViews;
     private long planBytes;
     private int holderCount;
     private @Nullable MemoryReservation memory;
@@ -62,12 +63,18 @@ public final class ParsedStatement {
         this.syntax = statements.isEmpty() ? null : SqlParser.parse(statements.getFirst());
         this.declaredTypes = declaredTypes;
         this.textLength = sql.length();
+        this.expandsViews = false;
         // The other half was for tokens and copies of the text.
         this.syntaxBytes = (WorkMeter.getCurrent().getAllocatedBytes() - previousBytes) / 2;
     }
 
-    /** Creates a copy of {@code original} with other parameter types, and a compilation of its own. */
-    ParsedStatement(ParsedStatement original, List<SqlType> declaredTypes) {
+    /**
+     * Creates a copy of {@code original} with other parameter types, and a compilation of its own.
+     *
+     * @param expandsViews whether the copy computes the views that it reads from their tables
+     */
+    ParsedStatement(ParsedStatement original, List<SqlType> declaredTypes, boolean expandsViews) {
+        this.expandsViews = expandsViews;
         this.syntax = original.syntax;
         this.declaredTypes = declaredTypes;
         this.textLength = original.textLength;
@@ -227,9 +234,13 @@ public final class ParsedStatement {
     }
 
     private BoundStatement bind(BindingContext context) {
-        return syntax == null
-                ? CompiledStatement.EMPTY_STATEMENT
-                : new Analyzer(context.catalog, SystemViews.COLUMNS, context).analyze(syntax, declaredTypes);
+        if (syntax == null) {
+            return CompiledStatement.EMPTY_STATEMENT;
+        }
+        Analyzer analyzer = new Analyzer(context.catalog, SystemViews.COLUMNS, context);
+        return expandsViews
+                ? analyzer.analyzeWithExpandedViews(syntax, declaredTypes)
+                : analyzer.analyze(syntax, declaredTypes);
     }
 
     /** Evaluates literals. It knows no session, since other sessions reuse the result. */

@@ -134,10 +134,17 @@ public final class PreparedStatement {
                     if (hasSameParameterTypes(current)) {
                         return LoopFuture.completedFuture(current);
                     }
-                    typed = new ParsedStatement(parsed, parameterTypes());
+                    typed = new ParsedStatement(parsed, parameterTypes(), /* expandsViews= */ false);
                     return typed.compile(session, catalog);
                 })
                 .thenApply(this::adoptCompiled);
+    }
+
+    /** Returns a compilation for one execution, which computes the views that it reads from their tables. */
+    LoopFuture<CompiledStatement> compileWithExpandedViews(Session session, Catalog catalog) {
+        return new ParsedStatement(parsed, parameterTypes(), /* expandsViews= */ true)
+                .compile(session, catalog)
+                .thenApply(this::checkSameInterface);
     }
 
     private boolean hasSameParameterTypes(CompiledStatement other) {
@@ -146,14 +153,18 @@ public final class PreparedStatement {
 
     private CompiledStatement adoptCompiled(CompiledStatement current) {
         if (!current.equals(compiled)) {
-            if (!ResultColumn.haveEqualNamesAndTypes(
-                            current.bound().columns(), compiled.bound().columns())
-                    || !hasSameParameterTypes(current)) {
-                throw new SqlException(BackendMessages.CHANGED_RESULT_TYPE);
-            }
-            compiled = current;
+            compiled = checkSameInterface(current);
         }
         return current;
+    }
+
+    private CompiledStatement checkSameInterface(CompiledStatement other) {
+        if (!ResultColumn.haveEqualNamesAndTypes(
+                        other.bound().columns(), compiled.bound().columns())
+                || !hasSameParameterTypes(other)) {
+            throw new SqlException(BackendMessages.CHANGED_RESULT_TYPE);
+        }
+        return other;
     }
 
     PreparedStatement withColumns(List<ResultColumn> cursorColumns) {

@@ -192,6 +192,13 @@ public final class StatementExecutor {
             if (earlyCommit != null) {
                 return earlyCommit.thenCompose(_ -> bindToCatalog(portal, rowLimit));
             }
+            // A script expects its earlier parts in views, but the stored rows of a view lack uncommitted writes.
+            if (session.coordinator().hasRowsBeforeDdl()
+                    && statement.readsViewOf(session.coordinator().rows().getUsedTableIds())) {
+                return portal.statement()
+                        .compileWithExpandedViews(session, transaction.getCatalog())
+                        .thenCompose(expanded -> runWithRetry(expanded, portal, rowLimit));
+            }
         }
         if (!session.schema().hasUnpublishedChanges() || !statement.accessesRows()) {
             return runWithRetry(statement, portal, rowLimit);
@@ -221,7 +228,7 @@ public final class StatementExecutor {
                 ? coordinator.rows().isDetachable()
                 : coordinator.hasRowsBeforeDdl()
                         && statement.accessesRows()
-                        && (statement.readsViews()
+                        && ((statement.readsViews() && coordinator.hasUsedSeveralKeys())
                                 || (session.settings().isPerKey() && statement.findWritePlan() != null));
         return needsCommittedRows ? flushWrites().thenCompose(_ -> coordinator.commitWritesEarly()) : null;
     }
@@ -298,7 +305,7 @@ public final class StatementExecutor {
                 Cursors.openQuery(session, statement, portal)
                         .thenCompose(rows -> Cursors.copyOut(session, portal, copy.options(), copy.columns(), rows));
             case Command.DeclareCursor cursor ->
-                completeWithTag(tag, Cursors.declare(session, registry, cursor, portal));
+                completeWithTag(tag, Cursors.declare(session, registry, statement, cursor, portal));
             case Command.Explain explain ->
                 sendResult(
                         portal,

@@ -156,6 +156,11 @@ public final class TransactionCoordinator {
         return hasCommittedRows || context.isPerKey();
     }
 
+    /** Returns whether the transaction has several shard key values or has committed rows early, and so is not atomic. */
+    public boolean hasUsedSeveralKeys() {
+        return hasCommittedRows || rows.getLockedKeys().size() > 1;
+    }
+
     /** Returns whether the transaction has uncommitted writes from an earlier part of its script. */
     public boolean hasRowsBeforeDdl() {
         return hasRowsBeforeDdl;

@@ -47,6 +47,13 @@ public final class Analyzer {
         return bindStatement(statement, new Analysis(catalog, systemViews, session, declaredTypes));
     }
 
+    /** Like {@link #analyze}, for a query or write that computes the views that it reads from their tables. */
+    public BoundStatement analyzeWithExpandedViews(Statement statement, List<SqlType> declaredTypes) {
+        Analysis analysis = new Analysis(catalog, systemViews, session, declaredTypes);
+        analysis.getRelations().enableViewExpansion();
+        return bindStatement(statement, analysis);
+    }
+
     /** Loads the grammar, the functions and the system relations, which would otherwise stall the first statement's event loop. */
     public static void warmUp() {
         SqlParser.parse("INSERT INTO t (a) VALUES (1) ON CONFLICT (a) DO UPDATE SET a = 1 RETURNING a");

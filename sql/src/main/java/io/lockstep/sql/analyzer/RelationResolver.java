@@ -22,10 +22,16 @@ import org.jspecify.annotations.Nullable;
 final class RelationResolver {
     private final Catalog catalog;
     private final Map<String, List<ResultColumn>> systemViews;
+    private boolean expandsViews;
 
     RelationResolver(Catalog catalog, Map<String, List<ResultColumn>> systemViews) {
         this.catalog = catalog;
         this.systemViews = systemViews;
+    }
+
+    /** Makes {@link #scanRelation} return the query of a view instead of its stored rows. */
+    void enableViewExpansion() {
+        expandsViews = true;
     }
 
     @Nullable
@@ -75,7 +81,8 @@ final class RelationResolver {
         Plan scan = relation instanceof Table table
                 ? new Plan.TableScan(table, table.getVisibleColumns())
                 : Plans.scanView((View) relation);
-        return new BoundQuery(scan, catalog.getColumns(relation.id()));
+        return new BoundQuery(
+                expandsViews ? Plans.expandScans(scan, catalog) : scan, catalog.getColumns(relation.id()));
     }
 
     private @Nullable BoundQuery findSystemRelation(RelationName name) {

@@ -76,7 +76,8 @@ public final class Plans {
         return Optimizer.optimizeDataflow(expandScans(plan, catalog));
     }
 
-    private static Plan expandScans(Plan plan, Catalog catalog) {
+    /** Like {@link #inlineViews}, without optimization. */
+    public static Plan expandScans(Plan plan, Catalog catalog) {
         return switch (plan) {
             case Plan.TableScan scan ->
                 new Plan.TableScan(catalog.getTable(scan.table().id()), scan.columns());

@@ -134,8 +134,46 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
                 .isEqualTo("ERROR 22012");
         int rowCount = session.queryInt("SELECT count(*) FROM orders");
 
-        knownBug.expectFailure("but was: 1");
         assertThat(rowCount).isEqualTo(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            single_key | TABLE totals                                                                        | 1,12
+            per_key    | TABLE totals                                                                        | 1,12
+            single_key | SELECT cents FROM totals WHERE id = 1                                               | 12
+            single_key | TABLE largest                                                                       | 12
+            single_key | SELECT id FROM orders WHERE id IN (SELECT id FROM totals WHERE cents = 12)          | 1
+            single_key | INSERT INTO lines SELECT id, 3, cents FROM totals RETURNING cents                   | 12
+            single_key | UPDATE lines SET cents = (TABLE largest) WHERE id = 1 AND n = 1 RETURNING cents     | 12
+            single_key | DECLARE c CURSOR WITH HOLD FOR TABLE totals; FETCH ALL FROM c                       | 1,12
+            single_key | PREPARE p AS TABLE totals; EXECUTE p                                                | 1,12
+            single_key | DELETE FROM orders WHERE id = 1; SELECT count(*) FROM totals                        | 0
+            """)
+    void viewAfterDdlShowsTheUncommittedWritesOfItsScript(String atomicity, String read, String expectedRows) {
+        session.execute("SET lockstep.atomicity = '" + atomicity + "'");
+        String script = """
+                CREATE TABLE lines (id int REFERENCES orders ON DELETE CASCADE, n int, cents int, PRIMARY KEY (id, n));
+                INSERT INTO orders VALUES (1); INSERT INTO lines VALUES (1, 1, 5), (1, 2, 7);
+                CREATE MATERIALIZED VIEW totals AS SELECT id, sum(cents) AS cents FROM orders JOIN lines USING (id) GROUP BY id;
+                CREATE MATERIALIZED VIEW largest AS SELECT max(cents) AS cents FROM totals;
+                """ + read;
+
+        assertThat(session.query(script + "; SELECT 1/0")).isEqualTo("ERROR 22012");
+        assertThat(session.query("SELECT count(*) FROM orders")).isEqualTo("0");
+        assertThat(session.query("TABLE lines")).isEqualTo("ERROR 42P01");
+        session.execute("DEALLOCATE ALL");
+        assertThat(session.query(script)).isEqualTo(expectedRows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT id + 1 FROM ids", "SELECT 2 FROM ids", "VALUES ((SELECT max(id) + 1 FROM ids))"})
+    void scriptWritesUnderAnotherValueFromAViewOfItsEarlierPart(String source) {
+        session.execute(
+                "INSERT INTO orders VALUES (1); CREATE MATERIALIZED VIEW ids AS TABLE orders; INSERT INTO orders "
+                        + source);
+
+        assertThat(session.query("SELECT id FROM ids ORDER BY id")).isEqualTo("1;2");
     }
 
     @Test

@@ -1,8 +1,8 @@
 package io.lockstep.testing.simulator;
 
-import io.lockstep.simulation.SimulatedNetwork;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.simulation.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,10 +64,13 @@ class WriteLocksSimulationTest extends ScriptedSimulationBase {
 
     @Test
     void autocommitWriteFinishesAfterAColumnIsAddedBetweenItsCommits() {
-        int firstKey = writer.findKeyOfShard(0);
+        // The controller balances the leaders.
+        runForSeconds(30);
+        int delayedNodeId = writer.queryInt("SELECT leader_node_id FROM lockstep.shards WHERE shard_id = 1");
+        int firstKey = writer.findKeyOfShard(
+                writer.queryInt("SELECT min(shard_id) FROM lockstep.shards WHERE leader_node_id <> " + delayedNodeId));
         int delayedKey = writer.findKeyOfShard(1);
         writer.execute(PER_KEY, "INSERT INTO orders VALUES (%d, 5, 0), (%d, 5, 0)".formatted(firstKey, delayedKey));
-        int delayedNodeId = writer.queryInt("SELECT leader_node_id FROM lockstep.shards WHERE shard_id = 1");
         SimulatedNetwork network = simulation.network();
         network.setInterceptor((sender, destination, message) -> {
             if (sender.nodeId() != GATEWAY_ID || destination.nodeId() != delayedNodeId) {
@@ -77,12 +80,15 @@ class WriteLocksSimulationTest extends ScriptedSimulationBase {
             return null;
         });
 
-        writer.sendQuery("UPDATE orders SET total = total + 1 FROM (VALUES (%d), (%d)) v (id) WHERE k = id AND i = 5 RETURNING total"
-                .formatted(firstKey, delayedKey));
-        while (other.queryInt("SELECT total FROM orders WHERE i = 5 AND k = " + firstKey) == 0 && !writer.hasResponse()) {
+        writer.sendQuery(
+                "UPDATE orders SET total = total + 1 FROM (VALUES (%d), (%d)) v (id) WHERE k = id AND i = 5 RETURNING total"
+                        .formatted(firstKey, delayedKey));
+        while (other.queryInt("SELECT total FROM orders WHERE i = 5 AND k = " + firstKey) == 0
+                && !writer.hasResponse()) {
             simulation.runFor(Duration.ofMillis(1));
         }
-        assertThat(other.queryInt("SELECT total FROM orders WHERE i = 5 AND k = " + delayedKey)).isEqualTo(0);
+        assertThat(other.queryInt("SELECT total FROM orders WHERE i = 5 AND k = " + delayedKey))
+                .isEqualTo(0);
         other.execute("ALTER TABLE orders ADD COLUMN note text DEFAULT 'new'");
 
         assertThat(writer.awaitResult()).isEqualTo("1;1");
