@@ -1,5 +1,8 @@
 package io.lockstep.server.http;
 
+import java.util.concurrent.Semaphore;
+import io.lockstep.server.http.HttpListener.Response;
+import io.lockstep.server.http.HttpListener.Request;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -9,9 +12,6 @@ import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.io.BaseEncoding;
 import com.google.common.net.HostAndPort;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
-import com.sun.net.httpserver.HttpsExchange;
 import io.lockstep.client.ConnectionOptions;
 import io.lockstep.client.DatabaseUrl;
 import io.lockstep.protocol.cluster.ClusterNode;
@@ -31,7 +31,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the console's data. It logs in to this node's SQL port as the visitor, so SQL's users are the only ones. */
-final class ConsoleStatusHandler implements HttpHandler {
+final class ConsoleStatusHandler implements HttpListener.Handler {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final String BASIC_SCHEME = "Basic ";
     private static final Map<String, String> CONTROLLER_QUERIES = ImmutableMap.of(
@@ -44,6 +44,9 @@ final class ConsoleStatusHandler implements HttpHandler {
     private final HostAndPort sqlAddress;
     private final MeterRegistry metrics;
 
+    /** A request can wait for the SQL port for seconds, so these must leave connections for the health checks. */
+    private final Semaphore requestPermits = new Semaphore(HttpListener.MAX_CONNECTION_COUNT / 2);
+
     ConsoleStatusHandler(InetSocketAddress sqlAddress, MeterRegistry metrics) {
         InetAddress host = sqlAddress.getAddress().isAnyLocalAddress()
                 ? InetAddress.getLoopbackAddress()
@@ -52,18 +55,11 @@ final class ConsoleStatusHandler implements HttpHandler {
         this.metrics = metrics;
     }
 
-    /** Returns whether a password can travel over the connection of {@code exchange} without being exposed. */
-    static boolean isConfidential(HttpExchange exchange) {
-        return exchange instanceof HttpsExchange
-                || exchange.getRemoteAddress().getAddress().isLoopbackAddress();
-    }
-
     @Override
-    public void handle(HttpExchange exchange) throws IOException {
-        List<String> credentials = parseCredentials(exchange.getRequestHeaders().getFirst("Authorization"));
+    public Response handleRequest(Request request) throws IOException {
+        List<String> credentials = parseCredentials(request.authorization());
         if (credentials.size() != 2 || credentials.contains("")) {
-            HttpService.respond(exchange, 401, "text/plain", "A user and a password are required.");
-            return;
+            return Response.ofText(401, "A user and a password are required.");
         }
         DatabaseUrl url = new DatabaseUrl(
                 List.of(sqlAddress),
@@ -71,12 +67,16 @@ final class ConsoleStatusHandler implements HttpHandler {
                 credentials.getLast(),
                 "lockstep",
                 new ConnectionOptions(Map.of()));
+        if (!requestPermits.tryAcquire()) {
+            return Response.ofText(503, "Too many status requests are running.");
+        }
         try (Connection connection = url.connect(0, Duration.ofSeconds(15))) {
-            HttpService.respond(exchange, 200, "application/json", JSON.writeValueAsString(collectStatus(connection)));
+            return new Response(200, "application/json", JSON.writeValueAsString(collectStatus(connection)));
         } catch (SQLException e) {
             boolean isAuthorizationError = Strings.nullToEmpty(e.getSQLState()).startsWith("28");
-            HttpService.respond(
-                    exchange, isAuthorizationError ? 401 : 503, "text/plain", String.valueOf(e.getMessage()));
+            return Response.ofText(isAuthorizationError ? 401 : 503, String.valueOf(e.getMessage()));
+        } finally {
+            requestPermits.release();
         }
     }
 

@@ -81,7 +81,6 @@ class SessionEdgeCaseIT {
             }
         }
 
-        knownBug.expectIntermittentFailure("SocketException");
         assertThat(failure).isNull();
     }
 
