@@ -9,6 +9,6 @@ of the operator's tools showed that one start with a temporary error then cut an
 after the forced recovery. That is worse than a node that does not start, so the change was undone.
 
 **Still open.** A start cannot tell a lasting error from a temporary one. It fails and changes nothing; for a lasting error the operator
-starts the node with an empty directory.
+starts the node with an empty directory. The message now names the segment and that remedy.
 
 **Test.** `WriteAheadLogTest.temporaryReadErrorLeavesTheLogIntact`.

@@ -35,6 +35,12 @@ final class WalDirectory {
             byte[] bytes = new byte[Math.toIntExact(file.size())];
             file.read(0, ByteBuffer.wrap(bytes));
             return bytes;
+        } catch (IOException e) {
+            throw new IOException(
+                    ("cannot read %s in the data directory (%s). The file is unchanged. If the error lasts, keep the"
+                                    + " directory and start this node with an empty one, which its peers refill")
+                            .formatted(formatPath(segmentId, SEGMENT_SUFFIX), e.getMessage()),
+                    e);
         }
     }
 
