@@ -1,5 +1,6 @@
 package io.lockstep.shard;
 
+import io.lockstep.protocol.shard.RelayingEndpoint;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -22,7 +23,6 @@ import io.lockstep.protocol.shard.ShardMessage.StreamDemands;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Address;
-import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
@@ -50,6 +50,7 @@ public final class ShardHost implements AutoCloseable {
 
     private final ShardLane lane;
     private final EventLoop loop;
+    private final RelayingEndpoint endpoint;
     private final ReplicationHost replication;
     private final StatusReporter reporter;
     private final ShardReplica.Context context;
@@ -84,9 +85,9 @@ public final class ShardHost implements AutoCloseable {
                 store,
                 memoryBytes / 4,
                 state -> findReplica(state.shardId()).ifPresent(replica -> replica.onWritten(state)));
-        Endpoint endpoint = RpcEndpoint.bind(
+        this.endpoint = new RelayingEndpoint(RpcEndpoint.bind(
                         runtime.network(), Service.SHARD.addressOn(runtime.nodeId(), lane.lane()), this::onMessage)
-                .endpoint();
+                .endpoint());
         LeaderServices leaderServices =
                 new LeaderServices(runtime, endpoint, cluster, store, replication, pools, memoryBytes / 2);
         this.context = new ShardReplica.Context(
@@ -119,6 +120,19 @@ public final class ShardHost implements AutoCloseable {
         if (!started) {
             return;
         }
+        // Answers take the path on which their client was last heard.
+        if (!(message instanceof ShardMessage.Relayed relayed)) {
+            endpoint.removeRelay(sender);
+            handleMessage(sender, message, responder);
+        } else if (relayed.destination().equals(endpoint.address())) {
+            endpoint.setRelay(relayed.origin(), sender);
+            handleMessage(relayed.origin(), relayed.body(), responder);
+        } else {
+            endpoint.forwardMessage(relayed);
+        }
+    }
+
+    private void handleMessage(Address sender, Message message, Consumer<Message> responder) {
         switch (message) {
             case ShardMessage.RequestBatch batch -> dispatchRequests(sender, new RequestBatchReader(batch));
             case ShardMessage.CancelRequest request ->

@@ -17,10 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Acts for the controller on the Raft groups that one replication host leads. */
 final class GroupAgent {
+    /** Two nodes whose outdated metadata each shows only itself as down must not exchange their shards constantly. */
+    private static final int HANDOVER_INTERVAL_PASSES = 25;
+
     private final TransferPacer transferPacer = new TransferPacer();
     private final int nodeId;
     private final ReplicationHost replication;
     private final ClusterView view;
+    private long downPassCount;
 
     GroupAgent(int nodeId, ReplicationHost replication, ClusterView view) {
         this.nodeId = nodeId;
@@ -36,10 +40,13 @@ final class GroupAgent {
 
     /** Moves memberships and leaderships toward the placement. */
     void applyPlacement() {
+        ClusterMetadata metadata = view.metadata();
         if (!view.isConnected()) {
+            if (!metadata.isLive(nodeId) && downPassCount++ % HANDOVER_INTERVAL_PASSES == 0) {
+                handOverShards(metadata);
+            }
             return;
         }
-        ClusterMetadata metadata = view.metadata();
         int maxTransferCount = transferPacer.startPass(view.latestCut(), metadata.isResponsive(nodeId));
         int transferCount = 0;
         for (GroupPlacement placement : metadata.listGroups()) {
@@ -57,6 +64,22 @@ final class GroupAgent {
                     && shouldTransfer(metadata, placement)
                     && group.transferLeadership(placement.preferredLeaderId())) {
                 transferCount++;
+            }
+        }
+    }
+
+    /** A node that is down only to the controller keeps its quorums, but no cut would cover its commits. */
+    private void handOverShards(ClusterMetadata metadata) {
+        for (GroupPlacement placement : metadata.shards()) {
+            ReplicatedGroup group = findLedGroup(placement.groupId());
+            if (group == null) {
+                continue;
+            }
+            for (int voterId : group.membership().voters()) {
+                ClusterNode voter = metadata.nodes().get(voterId);
+                if (voter != null && voter.isUp() && group.transferLeadership(voterId)) {
+                    break;
+                }
             }
         }
     }

@@ -1,5 +1,7 @@
 package io.lockstep.protocol.shard;
 
+import io.lockstep.sql.catalog.FeatureVersion;
+import io.lockstep.runtime.Network;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -9,7 +11,6 @@ import io.lockstep.protocol.shard.ShardMessage.LeaderQuery;
 import io.lockstep.protocol.shard.ShardMessage.LeaderStatus;
 import io.lockstep.protocol.shard.ShardMessage.UnknownPlan;
 import io.lockstep.runtime.Address;
-import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
@@ -37,12 +38,16 @@ final class RequestDispatcher {
     private static final long LEADER_TIMEOUT_NANOS = SECONDS.toNanos(1);
     private static final long RETRANSMIT_NANOS = MILLISECONDS.toNanos(500);
     private static final long MAX_RETRANSMIT_NANOS = SECONDS.toNanos(4);
+    /** Longer than an election, so that requests for a leader that has failed are not relayed. */
+    private static final long RELAY_AFTER_NANOS = SECONDS.toNanos(2);
+
     private static final long UNAVAILABLE_AFTER_NANOS = SECONDS.toNanos(10);
     private static final long STALLED_AFTER_NANOS = SECONDS.toNanos(60);
 
     private final ClusterView cluster;
     private final IntToLongFunction voterTerms;
-    private final Endpoint endpoint;
+    private final Network network;
+    private final RelayingEndpoint endpoint;
     private final EventLoop loop;
     /** Indexed by shard id. */
     private final List<Route> routes = new ArrayList<>();
@@ -55,7 +60,8 @@ final class RequestDispatcher {
         this.cluster = cluster;
         this.voterTerms = voterTerms;
         this.loop = runtime.loop(lane);
-        this.endpoint = runtime.network().bindEphemeral(lane, this::onMessage);
+        this.network = runtime.network();
+        this.endpoint = new RelayingEndpoint(network.bindEphemeral(lane, this::onMessage));
         this.tickTask = CoalescingTask.withDelay(loop, TICK_NANOS, this::checkTimeouts);
     }
 
@@ -81,6 +87,19 @@ final class RequestDispatcher {
     }
 
     private void onMessage(Address sender, Message message) {
+        if (message instanceof ShardMessage.Relayed relayed) {
+            if (endpoint.hasRelay(relayed.origin())) {
+                // Of several replicas that were tried, this one reaches the leader.
+                endpoint.setRelay(relayed.origin(), sender);
+            }
+            handleMessage(relayed.origin(), relayed.body());
+        } else {
+            endpoint.removeRelay(sender);
+            handleMessage(sender, message);
+        }
+    }
+
+    private void handleMessage(Address sender, Message message) {
         switch (message) {
             case ShardMessage.ResponseBatch batch -> new ResponseBatchReader(batch).forEachResponse(this::onResponse);
             case LeaderStatus status -> routes.get(status.shardId()).onLeaderStatus(sender, status);
@@ -144,10 +163,11 @@ final class RequestDispatcher {
                 leader = null;
             }
             append(request);
-            if (leader == null) {
-                queryLeader(now);
-            } else {
+            if (leader != null) {
                 send(request, now);
+            }
+            if (leader == null || isLinkProbeDue(now)) {
+                queryLeader(now);
             }
         }
 
@@ -155,7 +175,7 @@ final class RequestDispatcher {
             if (now - nextQueryNanos >= 0) {
                 nextQueryNanos = now + TICK_NANOS;
                 for (Address replica : ReplicaLocator.listAddresses(cluster, shardId)) {
-                    endpoint.send(replica, new LeaderQuery(shardId));
+                    endpoint.sendOnAllPaths(replica, new LeaderQuery(shardId));
                 }
             }
         }
@@ -197,6 +217,11 @@ final class RequestDispatcher {
                     areRequestsDropped = true;
                     queryLeader(now);
                 }
+                if (shouldRelayThrough(sender, status, now)) {
+                    Address leaderAddress = ReplicaLocator.getAddress(cluster, shardId, status.leaderId());
+                    endpoint.setRelay(leaderAddress, sender);
+                    endpoint.sendOnAllPaths(leaderAddress, new LeaderQuery(shardId));
+                }
             } else if (status.term() >= term) {
                 boolean resendsAll = status.term() > term || areRequestsDropped;
                 areRequestsDropped = false;
@@ -210,6 +235,25 @@ final class RequestDispatcher {
                     }
                 }
             }
+        }
+
+        /** Returns whether {@code follower} knows a leader from which this client has long had no answer. */
+        private boolean shouldRelayThrough(Address follower, LeaderStatus status, long now) {
+            PendingRequest oldest = getOldest();
+            int nodeId = endpoint.address().nodeId();
+            return oldest != null
+                    && Math.min(now - oldest.createdNanos, now - lastContactNanos) > RELAY_AFTER_NANOS
+                    && status.term() >= term
+                    && follower.nodeId() != nodeId
+                    && status.leaderId() != nodeId
+                    && ReplicaLocator.listReplicas(cluster, shardId).contains(status.leaderId())
+                    && !network.isReceivingSlowly(status.leaderId())
+                    && cluster.metadata().catalog().featureVersion() >= FeatureVersion.RELAYED_REQUESTS;
+        }
+
+        /** Returns whether it is time to find out if the link to a leader that is reached through a relay has returned. */
+        private boolean isLinkProbeDue(long now) {
+            return now - nextQueryNanos > LEADER_TIMEOUT_NANOS && leader != null && endpoint.hasRelay(leader.destination);
         }
 
         void checkTimeouts(long now) {

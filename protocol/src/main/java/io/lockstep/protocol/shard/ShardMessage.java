@@ -1,5 +1,6 @@
 package io.lockstep.protocol.shard;
 
+import io.lockstep.runtime.Address;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.runtime.BulkMessage;
@@ -49,6 +50,9 @@ public sealed interface ShardMessage extends Message {
             byte[] responses,
             @Nullable List<byte[]> attachments,
             @Nullable List<ShardResult> failures) implements ShardMessage {}
+
+    /** Carries {@code body} between a client and a leader through another replica, which forwards it unchanged. */
+    record Relayed(Address origin, Address destination, Message body) implements ShardMessage {}
 
     /** Has no effect but to open the connection between two shard lanes. */
     record Keepalive() implements ShardMessage {}

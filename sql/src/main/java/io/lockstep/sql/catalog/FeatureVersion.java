@@ -49,6 +49,9 @@ public final class FeatureVersion {
     /** A child may have trailing spaces that its {@code char(n)} parent lacks. Older leaders would not see such a child. */
     public static final int PADDED_CHILDREN = 2;
 
+    /** A client without a link to a shard's leader sends its requests through another replica. */
+    public static final int RELAYED_REQUESTS = 2;
+
     public static final int LATEST = 2;
 
     public static final VersionRange SUPPORTED = new VersionRange(OLDEST, LATEST);

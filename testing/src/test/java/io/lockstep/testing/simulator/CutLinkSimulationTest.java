@@ -3,28 +3,93 @@ package io.lockstep.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.shard.ShardMessage;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster in which two nodes cannot reach each other, but both reach all others. */
 class CutLinkSimulationTest extends ScriptedSimulationBase {
-    @Test
-    void writeSucceedsWithoutALinkToTheShardLeader() {
+    private int leaderId;
+    private int gatewayId;
+    private int key;
+
+    @BeforeEach
+    void createTable() {
         startCluster(
                 6,
                 DEFAULT_SETTINGS,
                 id -> id < 3 ? List.of(Role.CONTROLLER) : List.of(Role.SHARD, Role.PROJECTOR, Role.VIEW, Role.GATEWAY));
         ScriptedSession session = openSession(3);
-        session.execute("CREATE TABLE items (k int PRIMARY KEY)");
+        session.execute("CREATE TABLE items (k int PRIMARY KEY, total int DEFAULT 0)");
         runForSeconds(10);
-        int leaderId = session.queryInt("SELECT leader_node_id FROM lockstep.shards WHERE shard_id = 0");
-        int gatewayId = leaderId == 3 ? 4 : 3;
-        String insert = "INSERT INTO items VALUES (" + session.findKeyOfShard(0) + ") RETURNING 1";
+        leaderId = session.queryInt("SELECT leader_node_id FROM lockstep.shards WHERE shard_id = 0");
+        gatewayId = leaderId == 3 ? 4 : 3;
+        key = session.findKeyOfShard(0);
+    }
+
+    @Test
+    void writeSucceedsWithoutALinkToTheShardLeader() {
         simulation.network().partition(List.of(gatewayId), List.of(leaderId));
         runForSeconds(60);
-        String result = openSession(gatewayId).query(insert);
 
-        knownBug.expectFailure("ERROR 57P03");
-        assertThat(result).isEqualTo("1");
+        assertThat(openSession(gatewayId).query("INSERT INTO items VALUES (" + key + ") RETURNING 1"))
+                .isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eachWriteRunsOnceWhileOneDirectionIsCut(boolean losesResponses) {
+        ScriptedSession session = openSession(gatewayId);
+        session.execute("INSERT INTO items VALUES (" + key + ")");
+        simulation.network().blockLink(losesResponses ? leaderId : gatewayId, losesResponses ? gatewayId : leaderId);
+
+        for (int total = 1; total <= 10; total++) {
+            assertThat(incrementTotal(session)).isEqualTo(total);
+            assertThat(session.queryInt("SELECT total FROM items WHERE k = " + key))
+                    .isEqualTo(total);
+            runForSeconds(total % 3);
+        }
+    }
+
+    @Test
+    void busyClientLeavesTheRelayOnceTheLinkReturns() {
+        ScriptedSession session = openSession(gatewayId);
+        simulation.network().partition(List.of(gatewayId), List.of(leaderId));
+        session.execute("INSERT INTO items VALUES (" + key + ")");
+        simulation.network().heal();
+        for (int index = 0; index < 4; index++) {
+            incrementTotal(session);
+            simulation.runFor(Duration.ofMillis(500));
+        }
+        List<ShardMessage.Relayed> relayedMessages = new ArrayList<>();
+        simulation.network().setInterceptor((_, _, message) -> {
+            if (message instanceof ShardMessage.Relayed relayed) {
+                relayedMessages.add(relayed);
+            }
+            return message;
+        });
+
+        assertThat(incrementTotal(session)).isEqualTo(5);
+        assertThat(relayedMessages).isEmpty();
+    }
+
+    @Test
+    void viewsAdvanceWhileTheShardLeaderHasNoLinkToTheController() {
+        ScriptedSession session = openSession(gatewayId);
+        session.execute("CREATE MATERIALIZED VIEW totals AS SELECT k, total FROM items");
+        simulation.network().partition(List.of(leaderId), List.of(0, 1, 2));
+        runForSeconds(15);
+        session.execute("INSERT INTO items VALUES (" + key + ", 7)");
+
+        assertThat(session.query("SELECT total FROM totals WHERE k = " + key)).isEqualTo("7");
+    }
+
+    private int incrementTotal(ScriptedSession session) {
+        return session.queryInt("UPDATE items SET total = total + 1 WHERE k = " + key + " RETURNING total");
     }
 }
