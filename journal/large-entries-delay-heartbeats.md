@@ -18,5 +18,10 @@ sends slowly is replaced up to 30 s later.
 
 **Test.** `SlowMessageTest`. The connection's part was checked only on real processes.
 
-**Still open.** In one later run of the same script, on four cores, all three updates committed, but one node was `down` after two of them, and small
-writes to four shards took up to 5.2 s. The cause was not examined, and no test shows it.
+**A healthy node was marked `down`.** Its status shares the connection with the entries too, and the controller waited only 3 s for it. The
+controller now grants the same excuse, for up to 30 s (`NodeTracker`). Leases do not: a node whose renewals wait as long still refuses statements meanwhile.
+`SlowLinkSimulationTest.senderOfALargeRowIsNotMarkedDown` shows it.
+
+**Still open.** Small writes to the other shards of the sender wait for the large entry: 2.6 s in the latest run, and up to 5.2 s on four cores. The
+groups of a lane share their batches, so letting small ones overtake needs an order per group in the link, and a framing that can interrupt an
+attachment. That was not attempted. `SlowLinkSimulationTest.writeToAnotherShardDoesNotWaitForALargeRow` is expected to fail.

@@ -1,5 +1,6 @@
 package io.lockstep.controller;
 
+import io.lockstep.runtime.Network;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -40,6 +41,7 @@ final class ControllerReplica implements StateMachine {
 
     private final ReplicationHost replication;
     private final RpcEndpoint rpc;
+    private final Network network;
     private final PeerAdmission admission;
     private final ClusterBootstrap bootstrap;
     private final CheckpointStore checkpoints;
@@ -70,7 +72,8 @@ final class ControllerReplica implements StateMachine {
 
         this.replication = replication;
         this.rpc = rpc;
-        this.admission = runtime.network().getAdmission();
+        this.network = runtime.network();
+        this.admission = network.getAdmission();
         this.bootstrap = bootstrap;
         this.historyRestartPending = bootstrap.acceptDataLoss();
         this.checkpoints = new CheckpointStore(runtime.disk(), rpc.endpoint().loop());
@@ -173,7 +176,7 @@ final class ControllerReplica implements StateMachine {
         } else if (CatalogUpgrade.isNeeded(state.metadata())) {
             leadAfterUpgrade(state, log);
         } else {
-            leader = new ControllerLeader(rpc, replication, state, null, () -> shards, log);
+            leader = new ControllerLeader(rpc, network, replication, state, null, () -> shards, log);
         }
     }
 
@@ -200,7 +203,7 @@ final class ControllerReplica implements StateMachine {
                         () -> new CatalogUpgrade(metadata, ledger),
                         upgrade -> {
                             if (leadership == lostLeadershipCount) {
-                                leader = new ControllerLeader(rpc, replication, committed, upgrade, () -> shards, log);
+                                leader = new ControllerLeader(rpc, network, replication, committed, upgrade, () -> shards, log);
                             }
                         },
                         failure -> {

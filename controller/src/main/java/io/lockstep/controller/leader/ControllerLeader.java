@@ -1,5 +1,6 @@
 package io.lockstep.controller.leader;
 
+import io.lockstep.runtime.Network;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -56,6 +57,7 @@ public final class ControllerLeader {
     private static final long MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
     private final Map<Integer, FeedMessage.Join> pendingJoins = new TreeMap<>();
+    private final Network network;
     private final Endpoint endpoint;
     private final ControllerState committed;
     private final Draft draft;
@@ -84,11 +86,13 @@ public final class ControllerLeader {
     /** Takes over {@code committed}, which includes the whole log. {@code log} proposes an entry. */
     public ControllerLeader(
             RpcEndpoint rpc,
+            Network network,
             ReplicationHost replication,
             ControllerState committed,
             @Nullable CatalogUpgrade upgrade,
             Supplier<@Nullable ShardClient> shards,
             Consumer<ControllerEntry> log) {
+        this.network = network;
         this.committed = committed;
         this.replication = replication;
         endpoint = rpc.endpoint();
@@ -231,7 +235,7 @@ public final class ControllerLeader {
     private void tick() {
         pendingJoins.values().forEach(this::admitNode);
         pendingJoins.clear();
-        nodes.updateLiveness(TICK_NANOS);
+        nodes.updateLiveness(TICK_NANOS, network::isReceivingSlowly);
         leases.update();
         advanceCommands();
         freshCuts.answerExpiredRequests();

@@ -1,5 +1,6 @@
 package io.lockstep.controller.leader;
 
+import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -28,6 +29,9 @@ import org.slf4j.LoggerFactory;
 public final class NodeTracker {
     private static final Logger LOG = LoggerFactory.getLogger(NodeTracker.class);
     private static final long DOWN_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+    /** How long a status may wait behind large messages that are still arriving from its node. */
+    private static final long MAX_EXCUSED_NANOS = SECONDS.toNanos(30);
 
     private record ReplicaKey(long dataflowId, Role role, int partition) {
         ReplicaKey(ReplicaProgress replica) {
@@ -142,6 +146,7 @@ public final class NodeTracker {
         if (received.isNewerThan(observation.latest)) {
             observation.latest = received;
             observation.silenceNanos = 0;
+            observation.excusedNanos = 0;
             ClusterNode node = requireNonNull(metadata.findNode(status.nodeId()));
             if (node.isStopped() != status.isLeaseReleased()) {
                 metadata.putNode(node.withStopped(status.isLeaseReleased()));
@@ -150,13 +155,16 @@ public final class NodeTracker {
     }
 
     /** Counts silence in ticks of {@code tickNanos}, so that a pause of this process does not count against others. */
-    void updateLiveness(long tickNanos) {
+    void updateLiveness(long tickNanos, IntPredicate isReceivingSlowly) {
         ClusterMetadata current = metadata.current();
         long deadTimeoutNanos =
                 DOWN_TIMEOUT_NANOS + SECONDS.toNanos(current.settings().deadNodeTimeoutSeconds());
         for (ClusterNode node : current.nodes().values()) {
             Observation observation = getObservation(node.nodeId());
             observation.silenceNanos += tickNanos;
+            if (observation.excusedNanos < MAX_EXCUSED_NANOS && isReceivingSlowly.test(node.nodeId())) {
+                observation.excusedNanos += tickNanos;
+            }
             Liveness liveness = observation.computeLiveness(node.liveness(), deadTimeoutNanos);
             if (liveness != node.liveness()) {
                 LOG.info("Node {} changed from {} to {}", node.nodeId(), node.liveness(), liveness);
@@ -220,6 +228,7 @@ public final class NodeTracker {
         final Map<ReplicaKey, IndexedStatus> partialStatuses = new LinkedHashMap<>();
 
         long silenceNanos;
+        long excusedNanos;
 
         @Nullable
         IndexedStatus findStatusOf(ReplicaKey key) {
@@ -251,10 +260,10 @@ public final class NodeTracker {
         }
 
         Liveness computeLiveness(Liveness previous, long deadTimeoutNanos) {
-            if (silenceNanos > deadTimeoutNanos) {
+            if (silenceNanos - excusedNanos > deadTimeoutNanos) {
                 return Liveness.DEAD;
             }
-            if (silenceNanos > DOWN_TIMEOUT_NANOS) {
+            if (silenceNanos - excusedNanos > DOWN_TIMEOUT_NANOS) {
                 return previous == Liveness.DEAD ? Liveness.DEAD : Liveness.DOWN;
             }
             if (latest == null) {
