@@ -25,5 +25,15 @@ That exit did not show in 30 cycles of filling and freeing a real file system un
 resumed within 4 s. It is not ruled out, and reopening the store instead would lose its memtables under a running node.
 
 **A disk quota.** RocksDB does not take `EDQUOT` for a full disk. With that error injected into its writes, an ingestion and a flush each
-failed at once, which ends the node. The store opened again once the error was lifted, so a node does not stop for good. This is not fixed:
-after a failed flush RocksDB never resumes, and the free space that the file system reports need not reflect a quota.
+failed at once, which ended the node. After a failed flush or compaction RocksDB
+also never resumes, and the free space that the file system reports need not reflect a quota.
+
+A store now waits after any failed write until it can write a file of 16 MiB. If RocksDB has become read-only, the store reopens it, but only
+with empty memtables and no snapshot, so that nothing changes for its callers. That is the usual state of a table store, which ingests its files.
+Reads pause during the reopening. Turning off `paranoid_checks` was rejected, because RocksDB would then ignore corruption too.
+
+**Still open.** With unflushed batches, as during a snapshot import or with rows of over 256 KiB, the node still exits, although only once there is space
+to start again. Keeping copies of those batches would double the memory of the memtables.
+
+**Tests.** `RocksStateStoreTest.ingestionOutlastsAFailedWriteOfACompaction` and `failedWriteNeverDiscardsAnUnflushedBatch`.
+`ExhaustedDiskTest.flushOutlastsAFailedWrite` is expected to fail.

@@ -22,4 +22,4 @@ more space or an empty directory.
 reads up to the free space in rows.
 
 **Tests.** `RocksSpaceReclaimerTest`, `RocksStateStoreTest.reclaimsDeletedKeysOnceNoSnapshotReadsThem`, and the three tests of the
-reserve in `DegradedNodeSimulationTest`.
+reserve in `DegradedNodeSimulationTest`. `ExhaustedDiskTest.deletingScatteredRowsFreesSpace` is expected to fail.

@@ -1,6 +1,5 @@
 package io.lockstep.controller;
 
-import io.lockstep.runtime.Network;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -27,6 +26,7 @@ import io.lockstep.replication.SnapshotWriter;
 import io.lockstep.replication.StateMachine;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.Network;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.PeerAdmission;
 import io.lockstep.runtime.rpc.RpcEndpoint;
@@ -203,7 +203,8 @@ final class ControllerReplica implements StateMachine {
                         () -> new CatalogUpgrade(metadata, ledger),
                         upgrade -> {
                             if (leadership == lostLeadershipCount) {
-                                leader = new ControllerLeader(rpc, network, replication, committed, upgrade, () -> shards, log);
+                                leader = new ControllerLeader(
+                                        rpc, network, replication, committed, upgrade, () -> shards, log);
                             }
                         },
                         failure -> {

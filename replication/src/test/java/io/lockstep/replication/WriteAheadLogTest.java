@@ -76,7 +76,9 @@ class WriteAheadLogTest {
         LogPosition committed = cluster.commitEntries(0, 40);
         SimulatedDisk disk = cluster.simulation.node(0).disk();
         disk.setUnreadableOffset(FIRST_SEGMENT, offset);
-        assertThatThrownBy(() -> cluster.restartNode(0)).hasMessageContainingAll("cannot open the write-ahead log", FIRST_SEGMENT, "start this node with an empty one");
+        assertThatThrownBy(() -> cluster.restartNode(0))
+                .hasMessageContainingAll(
+                        "cannot open the write-ahead log", FIRST_SEGMENT, "start this node with an empty one");
 
         disk.setUnreadableOffset(FIRST_SEGMENT, -1);
         cluster.restartNode(0);

@@ -1,6 +1,5 @@
 package io.lockstep.shard;
 
-import io.lockstep.protocol.shard.RelayingEndpoint;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -10,6 +9,7 @@ import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.ShardLane;
 import io.lockstep.protocol.cluster.StatusReporter;
+import io.lockstep.protocol.shard.RelayingEndpoint;
 import io.lockstep.protocol.shard.RequestBatchReader;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.LeaderQuery;

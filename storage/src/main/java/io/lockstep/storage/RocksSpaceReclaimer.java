@@ -1,8 +1,8 @@
 package io.lockstep.storage;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
@@ -30,20 +30,20 @@ final class RocksSpaceReclaimer {
 
     private final RocksDB database;
     private final WriteOptions writeOptions;
-    private final Path directory;
+    private final LongSupplier usableBytes;
     private long compactedSequence = -1;
 
-    RocksSpaceReclaimer(RocksDB database, WriteOptions writeOptions, Path directory) {
+    RocksSpaceReclaimer(RocksDB database, WriteOptions writeOptions, LongSupplier usableBytes) {
         this.database = database;
         this.writeOptions = writeOptions;
-        this.directory = directory;
+        this.usableBytes = usableBytes;
     }
 
     void reclaimSpace() throws RocksDBException {
         // A snapshot may still read the deleted keys.
         if (database.getLatestSequenceNumber() == compactedSequence
                 || hasSnapshots()
-                || directory.toFile().getUsableSpace() < MIN_USABLE_BYTES_FOR_FLUSH) {
+                || usableBytes.getAsLong() < MIN_USABLE_BYTES_FOR_FLUSH) {
             return;
         }
         // This fails while the store waits for space. A flush at that time could keep it from ever resuming.
@@ -52,7 +52,7 @@ final class RocksSpaceReclaimer {
         }
         deleteDeadFiles();
         synchronized (COMPACTION_LOCK) {
-            if (fitsLiveData(directory.toFile().getUsableSpace() - MIN_USABLE_BYTES)) {
+            if (fitsLiveData(usableBytes.getAsLong() - MIN_USABLE_BYTES)) {
                 database.compactRange();
                 compactedSequence = database.getLatestSequenceNumber();
             }

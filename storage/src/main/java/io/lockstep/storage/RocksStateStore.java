@@ -5,11 +5,16 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lockstep.runtime.codec.ByteWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -34,16 +39,20 @@ final class RocksStateStore implements StateStore {
     private static final Logger LOG = LoggerFactory.getLogger(RocksStateStore.class);
     private static final Duration RESUMPTION_POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration RESUMPTION_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration REOPEN_LOCK_TIMEOUT = Duration.ofMillis(100);
     private static final long MIN_BYTES_FOR_RESUMPTION = 256 << 20;
 
     /** The Java binding has no status subcode for a missing file or a failed read. */
     private static final Pattern UNREADABLE_FILE = Pattern.compile("No such file or directory|While (pread|reading)");
 
+    /** Nor has it one for an exceeded quota, whose own text depends on the locale. This leaves out failed syncs. */
+    private static final Pattern FAILED_WRITE = Pattern.compile("While (appending to file|open a file for appending)");
+
+    private static final int WRITE_PROBE_BYTES = 16 << 20;
+
     private final String name;
     private final Path directory;
-    private final RocksDB database;
-    private final RocksIngestion ingestion;
-    private final RocksSpaceReclaimer spaceReclaimer;
+    private final Options databaseOptions;
     /** The length of the key prefixes in the filters, or 0. */
     private final int prefixBytes;
 
@@ -55,20 +64,28 @@ final class RocksStateStore implements StateStore {
     private final WriteOptions hintedWriteOptions = new WriteOptions().setDisableWAL(true);
 
     private final ReadOptions readOptions = new ReadOptions();
-    /** A native call on a closed handle would crash the process, so closing excludes all other calls. */
+    /** A native call on a closed handle would crash the process, so closing and reopening exclude all other calls. */
     private final ReentrantReadWriteLock closeLock = new ReentrantReadWriteLock();
 
+    private RocksDB database;
+    private RocksIngestion ingestion;
+    private RocksSpaceReclaimer spaceReclaimer;
     private boolean closed;
 
     RocksStateStore(String name, Path directory, Options options, int prefixBytes, RocksDB database) {
         this.prefixBytes = prefixBytes;
         this.name = name;
         this.directory = directory;
-        this.database = database;
-        this.ingestion = new RocksIngestion(database, options, directory);
-        this.spaceReclaimer = new RocksSpaceReclaimer(database, writeOptions, directory);
+        this.databaseOptions = options;
+        useDatabase(database);
         // The keys of a sorted batch are then inserted without a skip list search from the top.
         hintedWriteOptions.setMemtableInsertHintPerBatch(true);
+    }
+
+    private void useDatabase(RocksDB opened) {
+        database = opened;
+        ingestion = new RocksIngestion(opened, databaseOptions, directory);
+        spaceReclaimer = new RocksSpaceReclaimer(opened, writeOptions, directory.toFile()::getUsableSpace);
     }
 
     @Override
@@ -173,7 +190,7 @@ final class RocksStateStore implements StateStore {
     @Override
     public void reclaimSpaceOnFullDisk() {
         try {
-            runNative(spaceReclaimer::reclaimSpace);
+            runNative(() -> spaceReclaimer.reclaimSpace());
         } catch (StorageException e) {
             if (e.isCorruption()) {
                 throw e;
@@ -215,11 +232,95 @@ final class RocksStateStore implements StateStore {
                 };
     }
 
-    /** Blocks while the disk is full. RocksDB keeps its memtables meanwhile, and resumes by itself. */
+    /** Blocks while the disk is full or refuses writes. After a full disk, RocksDB resumes by itself with its memtables. */
     private void runModification(NativeAction modification) {
-        while (!callNative(() -> tryModify(modification))) {
-            LOG.error("State store {} waits for free disk space", name);
-            awaitResumption();
+        while (true) {
+            try {
+                if (callNative(() -> tryModify(modification))) {
+                    return;
+                }
+                LOG.error("State store {} waits for free disk space", name);
+                awaitResumption();
+            } catch (StorageException e) {
+                // A caller within a scan holds the read lock, and could never reopen the database.
+                if (e.isCorruption()
+                        || !FAILED_WRITE.matcher(String.valueOf(e.getMessage())).find()
+                        || closeLock.getReadHoldCount() > 0) {
+                    throw e;
+                }
+                LOG.error("Waiting until the disk accepts writes, because {}", e.getMessage());
+                recoverFromFailedWrite(e);
+            }
+        }
+    }
+
+    /**
+     * Returns once a modification may succeed. After a failed flush or compaction RocksDB stays read-only until it is
+     * reopened, so this throws {@code failure} if that would lose unflushed batches or a snapshot.
+     */
+    private void recoverFromFailedWrite(StorageException failure) {
+        Stopwatch timeWithWritableDisk = Stopwatch.createStarted();
+        while (true) {
+            Uninterruptibles.sleepUninterruptibly(RESUMPTION_POLL_INTERVAL);
+            if (!callNative(this::isDiskWritable)) {
+                timeWithWritableDisk.reset().start();
+            } else if (callNative(this::acceptsWrites) || tryReopen()) {
+                return;
+            } else if (callNative(this::hasUnflushedBatches)
+                    || timeWithWritableDisk.elapsed().compareTo(RESUMPTION_TIMEOUT) > 0) {
+                throw failure;
+            }
+        }
+    }
+
+    /** The free space of a file system need not reflect a quota, so this writes bytes that cannot be compressed. */
+    private boolean isDiskWritable() {
+        byte[] bytes = new byte[64 << 10];
+        try (OutputStream probe = Files.newOutputStream(
+                directory.resolve("probe.tmp"), StandardOpenOption.CREATE, StandardOpenOption.DELETE_ON_CLOSE)) {
+            for (int offset = 0; offset < WRITE_PROBE_BYTES; offset += bytes.length) {
+                ThreadLocalRandom.current().nextBytes(bytes);
+                probe.write(bytes);
+            }
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private boolean acceptsWrites() {
+        try (WriteBatch emptyBatch = new WriteBatch()) {
+            database.write(writeOptions, emptyBatch);
+            return true;
+        } catch (RocksDBException _) {
+            return false;
+        }
+    }
+
+    private boolean hasUnflushedBatches() throws RocksDBException {
+        return database.getLongProperty("rocksdb.num-entries-active-mem-table") > 0
+                || database.getLongProperty("rocksdb.num-immutable-mem-table") > 0;
+    }
+
+    /** Reopens the database, unless that would lose anything or wait for a long call. */
+    private boolean tryReopen() {
+        if (!Uninterruptibles.tryLockUninterruptibly(closeLock.writeLock(), REOPEN_LOCK_TIMEOUT)) {
+            return false;
+        }
+        try {
+            return callNative(() -> {
+                if (hasUnflushedBatches() || database.getLongProperty("rocksdb.num-snapshots") > 0) {
+                    return false;
+                }
+                closed = true;
+                database.close();
+                useDatabase(RocksDB.open(databaseOptions, directory.toString()));
+                closed = false;
+                LOG.info("State store {} was reopened after a failed write", name);
+                return true;
+            });
+        } finally {
+            closeLock.writeLock().unlock();
         }
     }
 

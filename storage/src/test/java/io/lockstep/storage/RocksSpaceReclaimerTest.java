@@ -47,7 +47,7 @@ class RocksSpaceReclaimerTest {
                     ingestRandomRange(database, options, random, step % 2 == 1, expectedKeys);
                 }
                 List<String> fileNames = listFileNames(database);
-                new RocksSpaceReclaimer(database, writeOptions, path).deleteDeadFiles();
+                new RocksSpaceReclaimer(database, writeOptions, path.toFile()::getUsableSpace).deleteDeadFiles();
                 fileNames.removeAll(listFileNames(database));
                 deletedFileCount += fileNames.size();
                 assertThat(listKeys(database)).as("run %s", run).containsExactlyElementsOf(expectedKeys);

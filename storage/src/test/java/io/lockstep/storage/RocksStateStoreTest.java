@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksStateStoreTest {
     @TempDir
@@ -169,6 +170,67 @@ class RocksStateStoreTest {
                 assertThat(scanKeys(store, 0, 9, false)).containsExactly(1, 2);
             }
         }
+    }
+
+    @Test
+    @Timeout(180)
+    void ingestionOutlastsAFailedWriteOfACompaction() throws IOException {
+        try (RocksStateStoreFactory factory = new RocksStateStoreFactory(directory, 16 << 20)) {
+            try (StateStore store = factory.open("example")) {
+                putAndFlush(store, 1);
+                putAndFlush(store, 1);
+                failNextCompaction(store);
+
+                store.ingest(
+                        output -> output.write(new ByteSlice().wrap(createKey(2)), new ByteSlice().wrap(createKey(2))));
+                putAndFlush(store, 3);
+                assertThat(scanKeys(store, 0, 9, false)).containsExactly(1, 2, 3);
+            }
+            try (StateStore store = factory.open("example")) {
+                assertThat(scanKeys(store, 0, 9, false)).containsExactly(1, 2, 3);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(180)
+    void failedWriteNeverDiscardsAnUnflushedBatch(boolean isDeletion) throws IOException {
+        try (RocksStateStoreFactory factory = new RocksStateStoreFactory(directory, 16 << 20);
+                StateStore store = factory.open("example")) {
+            putAndFlush(store, 1);
+            StateStore.Batch batch = store.newBatch();
+            if (isDeletion) {
+                batch.deleteRange(createKey(0), createKey(9));
+            } else {
+                batch.put(createKey(2), createKey(2));
+            }
+            batch.write();
+            createDirectoriesNamedLikeTableFiles();
+
+            assertThatThrownBy(store::flush).isInstanceOf(StorageException.class);
+            assertThat(scanKeys(store, 0, 9, false)).isEqualTo(isDeletion ? List.of() : List.of(1, 2));
+        }
+    }
+
+    private void failNextCompaction(StateStore store) throws IOException {
+        List<Path> obstacles = createDirectoriesNamedLikeTableFiles();
+        assertThatThrownBy(() -> store.reclaimSpace(createKey(0), createKey(9))).isInstanceOf(StorageException.class);
+        for (Path obstacle : obstacles) {
+            Files.deleteIfExists(obstacle);
+        }
+    }
+
+    /** RocksDB handles the resulting error like that of an exceeded quota. */
+    private List<Path> createDirectoriesNamedLikeTableFiles() throws IOException {
+        List<Path> paths = new ArrayList<>();
+        for (int fileNumber = 1; fileNumber < 50; fileNumber++) {
+            Path path = directory.resolve("example/%06d.sst".formatted(fileNumber));
+            if (Files.notExists(path)) {
+                paths.add(Files.createDirectory(path));
+            }
+        }
+        return paths;
     }
 
     @Test

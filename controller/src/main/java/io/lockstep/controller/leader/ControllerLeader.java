@@ -1,6 +1,5 @@
 package io.lockstep.controller.leader;
 
-import io.lockstep.runtime.Network;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -34,6 +33,7 @@ import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.Network;
 import io.lockstep.runtime.PeerAdmission;
 import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.rpc.RpcEndpoint;

@@ -1,7 +1,5 @@
 package io.lockstep.protocol.shard;
 
-import io.lockstep.sql.catalog.FeatureVersion;
-import io.lockstep.runtime.Network;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -13,10 +11,12 @@ import io.lockstep.protocol.shard.ShardMessage.UnknownPlan;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.Network;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.async.CoalescingTask;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -253,7 +253,9 @@ final class RequestDispatcher {
 
         /** Returns whether it is time to find out if the link to a leader that is reached through a relay has returned. */
         private boolean isLinkProbeDue(long now) {
-            return now - nextQueryNanos > LEADER_TIMEOUT_NANOS && leader != null && endpoint.hasRelay(leader.destination);
+            return now - nextQueryNanos > LEADER_TIMEOUT_NANOS
+                    && leader != null
+                    && endpoint.hasRelay(leader.destination);
         }
 
         void checkTimeouts(long now) {

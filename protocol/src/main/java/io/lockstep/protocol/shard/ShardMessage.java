@@ -1,8 +1,8 @@
 package io.lockstep.protocol.shard;
 
-import io.lockstep.runtime.Address;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.runtime.Address;
 import io.lockstep.runtime.BulkMessage;
 import io.lockstep.runtime.Message;
 import io.lockstep.sql.SqlError;

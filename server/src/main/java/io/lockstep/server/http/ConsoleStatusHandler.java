@@ -1,8 +1,5 @@
 package io.lockstep.server.http;
 
-import java.util.concurrent.Semaphore;
-import io.lockstep.server.http.HttpListener.Response;
-import io.lockstep.server.http.HttpListener.Request;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -15,6 +12,8 @@ import com.google.common.net.HostAndPort;
 import io.lockstep.client.ConnectionOptions;
 import io.lockstep.client.DatabaseUrl;
 import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.server.http.HttpListener.Request;
+import io.lockstep.server.http.HttpListener.Response;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -28,6 +27,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the console's data. It logs in to this node's SQL port as the visitor, so SQL's users are the only ones. */

@@ -1,11 +1,11 @@
 package io.lockstep.server.http;
 
-import io.lockstep.server.http.HttpListener.Response;
-import io.lockstep.server.http.HttpListener.Request;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Resources;
+import io.lockstep.server.http.HttpListener.Request;
+import io.lockstep.server.http.HttpListener.Response;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -57,6 +57,9 @@ public final class HttpService {
         Asset asset = ASSETS.get(request.path());
         return asset == null
                 ? Response.ofText(404, "not found\n")
-                : new Response(200, asset.contentType(), Resources.toString(Resources.getResource(asset.resourceName()), UTF_8));
+                : new Response(
+                        200,
+                        asset.contentType(),
+                        Resources.toString(Resources.getResource(asset.resourceName()), UTF_8));
     }
 }

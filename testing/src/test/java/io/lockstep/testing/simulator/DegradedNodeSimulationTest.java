@@ -1,6 +1,7 @@
 package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Role;
@@ -144,6 +145,17 @@ class DegradedNodeSimulationTest extends ScriptedSimulationBase {
         String hostedRoles = session.execute("SELECT hosted_roles FROM lockstep.nodes WHERE node_id = " + slowNodeId);
 
         assertThat(hostedRoles).isEmpty();
+    }
+
+    @Test
+    void nodeStartsWithAnUnreadableBlockInItsLog() {
+        startCluster().execute(CREATE_TABLE);
+        simulation.node(2).kill();
+        simulation.node(2).disk().setUnreadableOffset("wal/0000000001.log", 0);
+        Throwable failure = catchThrowable(() -> cluster.startProcess(simulation.node(2)));
+
+        knownBug.expectFailure("cannot read wal/0000000001.log");
+        assertThat(failure).isNull();
     }
 
     @Test

@@ -1,7 +1,5 @@
 package io.lockstep.testing.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.cluster.ClusterSettings;
@@ -16,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node whose links each need 5 s for one row that it replicates. Like peer links, they keep the order of messages. */
 class SlowLinkSimulationTest extends ScriptedSimulationBase {
