@@ -19,9 +19,18 @@ again needs a gateway and all rows, and would still have to drop those that fail
 **Cost.** DDL waits for one more file replacement on each live shard node, and for 2 s on a stalled disk. A recovery may remove a
 constraint that does hold. The latency was not measured.
 
-**Not covered.** A follower stores rows whether or not it has their catalog. If it was cut off from the controller alone, or stopped in
-the milliseconds between the two, and no other survivor has that catalog, the old schema stays. Closing this needs the definitions in
-every shard's log and snapshots, or followers that refuse entries while the controller is unreachable.
+**Second fix.** A replica still stored rows whether or not it had their catalog, for as long as its node was cut off from the controller
+alone. Now the catalog reaches the disk first (`StoredCatalogVersion`). A follower refuses a catalog version entry, and a snapshot, until its
+node has stored that version, and then asks the leader to repeat it. A leader holds the writes of a plan with that version. A node whose
+feed does not bring the version within 0.2 s copies the catalog from a peer (`CatalogExchange`), so it keeps replicating without the
+controller. Releases of feature version 1 cannot answer that request, so the rule starts with version 2.
 
-**Tests.** `LostControllerEntriesSimulationTest`, where `survivorThatGotRowsButNoMetadataReadsThem` shows the open case, and
+Definitions in every shard's log were rejected: the recovery would have to read unapplied log tails and open the state stores before it
+chooses a catalog. Detecting the gap afterwards was rejected too, because it cannot tell which tables the lost DDL changed.
+
+Each catalog version now delays commits until a majority has replaced the file. A node that cannot write the file stops acknowledging
+entries, as it does when it cannot write its log.
+
+**Tests.** `LostControllerEntriesSimulationTest`, with `survivorThatGotRowsButNoMetadataReadsThem` and
+`indexMatchesTheRowsOfASurvivorThatGotNoCatalog` for the second fix, and
 `ForcedRecoverySimulationTest.indexWhoseDropWasLostMatchesTheRows`.

@@ -53,6 +53,8 @@ public final class ControllerHost {
     /** The controller's voters according to the best source before the metadata. */
     private List<Integer> knownVoters;
 
+    private @Nullable CatalogExchange catalogExchange;
+
     private ControllerHost(
             NodeRuntime runtime,
             List<ReplicationHost> replicationHosts,
@@ -85,6 +87,7 @@ public final class ControllerHost {
         this.member = new ClusterMember(runtime, replicationHosts, descriptor, bootstrap.seedIds(), identity, () -> {
             replica.onNodeJoined(new ShardClient(runtime, Service.CONTROLLER.lane(), clusterView()));
 
+            startSchemaRecorder(descriptor);
             followPlacement();
             clusterView().addMetadataListener(rpc.endpoint().loop(), this::followPlacement);
             ClusterMetrics.register(
@@ -93,7 +96,6 @@ public final class ControllerHost {
             statusReporter()
                     .addCaughtUpCondition(new UpgradeReadiness(rpc.endpoint().loop(), clusterView())::isReady);
             onJoined.accept(this);
-            startSchemaRecorder(descriptor);
         });
         member.setIdentityListener(this::followPlacement);
         knownVoters = identity == null ? bootstrap.seedIds() : identity.controllerVoters();
@@ -170,8 +172,9 @@ public final class ControllerHost {
     }
 
     private void startSchemaRecorder(NodeDescriptor descriptor) {
+        catalogExchange = new CatalogExchange(rpc.endpoint(), clusterView(), schemaRecorder::saveSchema);
         if (descriptor.roles().contains(Role.SHARD)) {
-            schemaRecorder.start(member);
+            schemaRecorder.start(member, catalogExchange);
         }
     }
 
@@ -268,6 +271,18 @@ public final class ControllerHost {
         }
         if (request instanceof SequenceCheckpoint checkpoint) {
             schemaRecorder.recordCheckpoint(checkpoint);
+            return;
+        }
+        if (request instanceof CatalogExchange.CatalogRequest catalogRequest) {
+            if (catalogExchange != null) {
+                catalogExchange.answerRequest(sender, catalogRequest);
+            }
+            return;
+        }
+        if (request instanceof CatalogExchange.CatalogResponse response) {
+            if (catalogExchange != null) {
+                catalogExchange.onResponse(response);
+            }
             return;
         }
         if (request instanceof FeedMessage.Join join) {

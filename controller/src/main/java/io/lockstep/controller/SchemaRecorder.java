@@ -1,5 +1,6 @@
 package io.lockstep.controller;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -7,19 +8,21 @@ import io.lockstep.controller.feed.ClusterMember;
 import io.lockstep.controller.state.SchemaStore;
 import io.lockstep.controller.state.SequenceCheckpoint;
 import io.lockstep.controller.state.StoredSchema;
+import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.FeatureVersion;
 import java.io.IOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the {@link StoredSchema} of a shard node current. The response to DDL waits for it. */
+/** Keeps the {@link StoredSchema} of a shard node current. The response to DDL waits for it, and so do the rows written under it. */
 final class SchemaRecorder {
     private static final Logger LOG = LoggerFactory.getLogger(SchemaRecorder.class);
-    private static final long TICK_NANOS = MILLISECONDS.toNanos(500);
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
 
     /** A stalled or full disk delays DDL by at most this. */
     private static final long WRITE_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -27,6 +30,7 @@ final class SchemaRecorder {
     private final EventLoop loop;
     private final SchemaStore store;
     private @Nullable ClusterMember member;
+    private @Nullable CatalogExchange exchange;
     private @Nullable StoredSchema stored;
     private Map<Integer, Long> callCountsBySequenceId;
     private long storedCutNumber;
@@ -46,8 +50,9 @@ final class SchemaRecorder {
         return stored;
     }
 
-    void start(ClusterMember joinedMember) {
+    void start(ClusterMember joinedMember, CatalogExchange catalogExchange) {
         member = joinedMember;
+        exchange = catalogExchange;
         joinedMember.setUnstoredCutCounter(() -> countUnstoredCuts(joinedMember));
         joinedMember.clusterView().addMetadataListener(loop, this::saveSchema);
         tick();
@@ -68,26 +73,39 @@ final class SchemaRecorder {
     }
 
     private boolean isStored(Catalog catalog) {
-        return stored != null && stored.catalog().version() == catalog.version();
+        return stored != null && stored.catalog().version() >= catalog.version();
     }
 
     private void tick() {
+        requireNonNull(exchange).onTick();
         saveSchema();
         loop.schedule(TICK_NANOS, this::tick);
     }
 
-    private void saveSchema() {
-        if (member == null || isWriting) {
+    private void publishStoredVersion(ClusterView view, Catalog newest) {
+        long storedVersion = stored == null ? 0 : stored.catalog().version();
+        boolean isRequired = newest.featureVersion() >= FeatureVersion.CATALOG_BEFORE_ROWS;
+        view.storedCatalogVersion().publishVersion(isRequired ? storedVersion : Long.MAX_VALUE);
+    }
+
+    void saveSchema() {
+        if (member == null || exchange == null) {
             return;
         }
         // The feed publishes a catalog before the first cut that has it.
         long cutNumber = member.clusterView().latestCut().number();
-        Catalog catalog = member.clusterView().metadata().catalog();
+        Catalog catalog = exchange.getNewestCatalog();
+        publishStoredVersion(member.clusterView(), catalog);
+        if (isWriting) {
+            return;
+        }
         Map<Integer, Long> callCounts = callCountsBySequenceId;
-        boolean isCaughtUp = member.isCaughtUp();
+        boolean isCaughtUp = member.isCaughtUp()
+                && catalog.version()
+                        == member.clusterView().metadata().catalog().version();
         StoredSchema previous = stored;
         if (previous != null
-                && isStored(catalog)
+                && previous.catalog().version() == catalog.version()
                 && previous.callCountsBySequenceId().equals(callCounts)
                 && (previous.checkedTablesById().isEmpty()
                         || previous.advanceTo(previous.catalog(), callCounts, isCaughtUp)

@@ -113,6 +113,9 @@ public interface ReplicatedGroup {
      */
     boolean transferLeadership(int nodeId);
 
+    /** Asks the leader to repeat the entries that {@link StateMachine#canAppend} has refused, if there are any. */
+    void requestRefusedEntries();
+
     /** Returns whether this replica leads, and no majority of the voters has free disk space beyond the reserve. */
     boolean isQuorumDiskFull();
 

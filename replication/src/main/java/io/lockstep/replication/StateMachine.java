@@ -13,6 +13,14 @@ public interface StateMachine {
         return true;
     }
 
+    /**
+     * Returns false to keep a peer's entry, and all later ones, out of this replica's log for now. The peer repeats it
+     * after {@link ReplicatedGroup#requestRefusedEntries}, or within a few ticks.
+     */
+    default boolean canAppend(EntryView entry) {
+        return true;
+    }
+
     /** Returns false if the group is known to have had entries, so that empty logs on all replicas are a loss. */
     default boolean mayCreateGroup() {
         return true;

@@ -308,6 +308,11 @@ final class ScriptedGroup {
         }
 
         @Override
+        public boolean canAppend(EntryView entry) {
+            return true;
+        }
+
+        @Override
         public boolean hasApplyBacklog() {
             return false;
         }

@@ -112,6 +112,9 @@ public final class ShardHost implements AutoCloseable {
 
     private void start() {
         context.cluster().addMetadataListener(loop, this::followMetadata);
+        context.cluster()
+                .storedCatalogVersion()
+                .addListener(loop, () -> replicas.values().forEach(ShardReplica::onCatalogStored));
         onTick();
         started = true;
     }

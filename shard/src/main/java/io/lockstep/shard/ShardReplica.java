@@ -7,6 +7,7 @@ import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.StatusReporter;
+import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.LeaderStatus;
 import io.lockstep.protocol.shard.ShardMessage.Request;
@@ -75,6 +76,10 @@ final class ShardReplica implements StateMachine {
     private @Nullable ShardLeader leader;
     private final ResponseCache responses = new ResponseCache();
     private boolean publishScheduled;
+
+    /** No version in the log is higher, unless {@link #canAppend} has seen it stored. */
+    private long uncheckedCatalogVersion;
+
     private long cleanedCatalogVersion;
     private boolean cleanupScheduled;
     private long drainTicks;
@@ -84,6 +89,7 @@ final class ShardReplica implements StateMachine {
         this.context = context;
         this.shardId = placement.groupId();
         this.state = context.store().takeState(shardId);
+        this.uncheckedCatalogVersion = context.cluster().metadata().catalog().version();
         this.group = replication.addGroup(
                 shardId, placement.voters(), placement.hostNodeIds(), state.appliedPosition(), this);
         this.stream = new ChangeStream(loop, group, context.outbox());
@@ -152,6 +158,22 @@ final class ShardReplica implements StateMachine {
         return context.writer().hasCapacity();
     }
 
+    @Override
+    public boolean canAppend(EntryView entry) {
+        boolean isCatalogVersion =
+                entry.isCommand() && !EntryFormat.isTransaction(entry.array(), entry.offset(), entry.length());
+        return context.cluster()
+                .storedCatalogVersion()
+                .requireVersion(
+                        isCatalogVersion
+                                ? EntryFormat.decodeCatalogVersion(entry.toPayload())
+                                : uncheckedCatalogVersion);
+    }
+
+    void onCatalogStored() {
+        group.requestRefusedEntries();
+    }
+
     private void schedulePublish() {
         if (!publishScheduled) {
             publishScheduled = true;
@@ -183,6 +205,7 @@ final class ShardReplica implements StateMachine {
     @Override
     public void onLeadershipLost() {
         if (leader != null) {
+            uncheckedCatalogVersion = Math.max(uncheckedCatalogVersion, leader.getCatalogVersion());
             leader.close();
             leader = null;
             state.discardProposals();
@@ -211,14 +234,20 @@ final class ShardReplica implements StateMachine {
     @Override
     public SnapshotWriter installSnapshot(LogPosition position) {
         state = new AppliedState(shardId);
-        return new SnapshotImport(context.store(), context.writer(), shardId, installed -> {
-            checkState(
-                    installed.appliedPosition().equals(position),
-                    "snapshot at %s was announced as %s",
-                    installed.appliedPosition(),
-                    position);
-            state = installed;
-        });
+        return new SnapshotImport(
+                context.endpoint().loop(),
+                context.store(),
+                context.writer(),
+                context.cluster().storedCatalogVersion(),
+                shardId,
+                installed -> {
+                    checkState(
+                            installed.appliedPosition().equals(position),
+                            "snapshot at %s was announced as %s",
+                            installed.appliedPosition(),
+                            position);
+                    state = installed;
+                });
     }
 
     void onWritten(AppliedState writtenState) {

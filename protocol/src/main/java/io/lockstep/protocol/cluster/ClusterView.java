@@ -22,6 +22,8 @@ public interface ClusterView {
 
     ViewBacklog viewBacklog();
 
+    StoredCatalogVersion storedCatalogVersion();
+
     /**
      * Returns how long before the latest cut the first cut after {@code appliedCut} was made, or {@link Long#MAX_VALUE} if
      * that cut is no longer recent.

@@ -17,6 +17,7 @@ public final class MutableClusterView implements ClusterView {
     private final AtomicReferenceArray<Cut> recentCuts = new AtomicReferenceArray<>(RECENT_CUT_COUNT);
     private final List<Listener> cutListeners = new CopyOnWriteArrayList<>();
     private final List<Listener> metadataListeners = new CopyOnWriteArrayList<>();
+    private final StoredCatalogVersion storedCatalogVersion = new StoredCatalogVersion();
     private final long incarnation;
     private volatile ClusterMetadata metadata;
     private volatile Cut latestCut;
@@ -102,6 +103,11 @@ public final class MutableClusterView implements ClusterView {
     @Override
     public ViewBacklog viewBacklog() {
         return viewBacklog;
+    }
+
+    @Override
+    public StoredCatalogVersion storedCatalogVersion() {
+        return storedCatalogVersion;
     }
 
     @Override

@@ -420,6 +420,16 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     }
 
     @Override
+    public boolean canAppend(EntryView entry) {
+        return stateMachine.canAppend(entry);
+    }
+
+    @Override
+    public void requestRefusedEntries() {
+        replica.requestRefusedEntries();
+    }
+
+    @Override
     public boolean hasApplyBacklog() {
         return !canApply() || state.commitIndex() - applier.appliedIndex() > MAX_UNAPPLIED_ENTRIES_OF_SUCCESSOR;
     }

@@ -18,6 +18,7 @@ final class Follower {
     private int excusedTicks;
     private long verifiedIndex;
     private long acknowledgedIndex;
+    private long refusedIndex;
     private long readRound;
     private long firstReportedCommitIndex = Long.MAX_VALUE;
     private boolean electable;
@@ -71,6 +72,7 @@ final class Follower {
     void forgetVerifiedPrefix() {
         verifiedIndex = 0;
         acknowledgedIndex = 0;
+        refusedIndex = 0;
     }
 
     void onAppend(int senderId, Append append, boolean isElectable) {
@@ -88,12 +90,15 @@ final class Follower {
             return;
         }
         List<LogEntry> entries = log.acceptsEntries() ? append.entries() : List.of();
-        state.mergeEntries(entries);
-        verifiedIndex = Math.max(verifiedIndex, previous.index() + entries.size());
+        int mergedCount = state.mergeEntries(entries);
+        verifiedIndex = Math.max(verifiedIndex, previous.index() + mergedCount);
+        if (mergedCount < entries.size()) {
+            refusedIndex = previous.index() + mergedCount + 1;
+        }
         state.advanceCommitIndex(Math.min(append.commitIndex(), verifiedIndex));
 
         // Heartbeats are answered without waiting for the disk, so a slow fsync causes no election.
-        boolean respondNow = entries.isEmpty() || append.readRound() > readRound || verifiedIndex <= log.durableIndex();
+        boolean respondNow = mergedCount == 0 || append.readRound() > readRound || verifiedIndex <= log.durableIndex();
         readRound = Math.max(readRound, append.readRound());
         if (respondNow) {
             sendAcknowledgement();
@@ -106,7 +111,8 @@ final class Follower {
                 || entry.term() != state.term()
                 || entry.index() != verifiedIndex + 1
                 || verifiedIndex != log.lastIndex()
-                || !log.acceptsEntries()) {
+                || !log.acceptsEntries()
+                || !state.listener.canAppend(entry)) {
             return false;
         }
         if (electable && !state.listener.canApply()) {
@@ -116,6 +122,14 @@ final class Follower {
         log.append(entry);
         verifiedIndex++;
         return true;
+    }
+
+    /** The leader would otherwise notice the gap only with its next heartbeat. */
+    void requestRefusedEntries() {
+        if (refusedIndex > verifiedIndex) {
+            state.send(leaderId, new AppendRejected(state.groupId, state.term(), refusedIndex, verifiedIndex));
+        }
+        refusedIndex = 0;
     }
 
     void acknowledgeDurableEntries() {

@@ -81,8 +81,7 @@ final class LogCopier {
             follower.enterTerm(response.lastPosition().term());
         }
         follower.forgetVerifiedPrefix();
-        state.mergeEntries(response.entries());
-        long endIndex = response.previous().index() + response.entries().size();
+        long endIndex = response.previous().index() + state.mergeEntries(response.entries());
         if (endIndex > copiedIndex) {
             copiedIndex = endIndex;
             if (isCopyNeeded()) {

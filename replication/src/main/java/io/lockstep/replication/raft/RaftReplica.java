@@ -147,6 +147,10 @@ public final class RaftReplica {
         return recovery.isComplete() && follower.tryAppendNext(senderId, entry);
     }
 
+    public void requestRefusedEntries() {
+        follower.requestRefusedEntries();
+    }
+
     /** {@code senderTokens} are the sender's {@link ReplicaState#listTokens}; a release without fencing has none. */
     public void onMessage(int senderId, List<FencingToken> senderTokens, RaftMessage message) {
         boolean isSenderFenced = false;

@@ -1,5 +1,7 @@
 package io.lockstep.replication.raft;
 
+import io.lockstep.replication.EntryView;
+
 /** What a {@link RaftReplica} needs from the node that hosts it. */
 public interface ReplicaListener {
     void send(int nodeId, RaftMessage message);
@@ -33,6 +35,9 @@ public interface ReplicaListener {
 
     /** Returns whether the state machine accepts entries at present. */
     boolean canApply();
+
+    /** Returns whether the state machine admits a peer's {@code entry} to the log at present. */
+    boolean canAppend(EntryView entry);
 
     /** Returns whether the state machine is so far behind the log that, as a new leader, it could not serve at once. */
     boolean hasApplyBacklog();

@@ -202,15 +202,22 @@ public final class ReplicaState {
         }
     }
 
-    /** Appends the entries that the log lacks, replacing a conflicting suffix. Their predecessor must match. */
-    void mergeEntries(List<LogEntry> entries) {
+    /** Appends the entries that the log lacks, replacing a conflicting suffix. Their predecessor must match. Returns how many of them precede the first that the state machine refuses. */
+    int mergeEntries(List<LogEntry> entries) {
+        int mergedCount = 0;
         for (LogEntry entry : entries) {
             if (entry.index() > log.baseIndex() && !log.contains(entry.position())) {
                 checkState(entry.index() > commitIndex, "%s would overwrite committed index %s", this, entry.index());
-                log.append(EntryView.of(entry));
+                EntryView view = EntryView.of(entry);
+                if (!listener.canAppend(view)) {
+                    break;
+                }
+                log.append(view);
                 log.notifyWhenDurable();
             }
+            mergedCount++;
         }
+        return mergedCount;
     }
 
     /** Sends {@code message} once the term and vote that it may reveal are durable. */

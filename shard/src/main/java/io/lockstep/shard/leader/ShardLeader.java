@@ -289,6 +289,11 @@ public final class ShardLeader {
         log.advanceCatalog(version);
     }
 
+    /** Returns the catalog version at the end of the log. */
+    public long getCatalogVersion() {
+        return log.catalogVersion();
+    }
+
     public void onApplied() {
         log.onApplied();
     }

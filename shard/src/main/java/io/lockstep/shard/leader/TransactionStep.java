@@ -22,6 +22,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -224,13 +225,37 @@ final class TransactionStep {
         }
         Catalog catalog = context.services.cluster.metadata().catalog();
         long version = context.log.catalogVersion();
-        if (transaction.isSchemaValidAt(version, catalog)) {
+        long writtenVersion = computeWrittenCatalogVersion();
+        if (!context.services.cluster.storedCatalogVersion().requireVersion(writtenVersion)) {
+            acquireDeferredLocks();
+            awaitCatalog(
+                    execution,
+                    writtenVersion,
+                    context.services.cluster.storedCatalogVersion()::requireVersion,
+                    context.services.loop.nowNanos());
+        } else if (transaction.isSchemaValidAt(version, catalog)) {
             finish(execution, areValid(plans) ? null : ShardResult.STALE_PLAN);
         } else if (catalog.version() < version) {
-            awaitCatalog(execution, version, context.services.loop.nowNanos());
+            awaitCatalog(execution, version, this::hasReceivedCatalog, context.services.loop.nowNanos());
         } else {
             finish(execution, ShardResult.SCHEMA_CHANGED);
         }
+    }
+
+    /** Returns the catalog version that the node must have stored before the changes of this step may enter the log. */
+    private long computeWrittenCatalogVersion() {
+        if (operation.mode() == Mode.READ) {
+            return 0;
+        }
+        long version = transaction.schemaOwnerId == null ? 0 : context.log.catalogVersion();
+        for (CompiledPlan plan : plans) {
+            version = Math.max(version, plan.catalogVersion());
+        }
+        return version;
+    }
+
+    private boolean hasReceivedCatalog(long version) {
+        return context.services.cluster.metadata().catalog().version() >= version;
     }
 
     /** Ends the step. A {@code schemaError} undoes all its statements. */
@@ -271,12 +296,12 @@ final class TransactionStep {
     }
 
     /** A plan can bring {@code version} to the log before this node knows which tables that version has changed. */
-    private void awaitCatalog(Execution execution, long version, long startNanos) {
+    private void awaitCatalog(Execution execution, long version, LongPredicate isAvailable, long startNanos) {
         EventLoop loop = context.services.loop;
         if (isAborted()) {
             return;
         }
-        if (context.services.cluster.metadata().catalog().version() >= version) {
+        if (isAvailable.test(version)) {
             checkSchema(execution);
         } else if (loop.nowNanos() - startNanos > CATALOG_TIMEOUT_NANOS) {
             finish(
@@ -285,7 +310,7 @@ final class TransactionStep {
                             SqlState.SERIALIZATION_FAILURE,
                             "the leader of shard " + context.shardId + " has not received schema version " + version));
         } else {
-            loop.schedule(CATALOG_POLL_INTERVAL_NANOS, () -> awaitCatalog(execution, version, startNanos));
+            loop.schedule(CATALOG_POLL_INTERVAL_NANOS, () -> awaitCatalog(execution, version, isAvailable, startNanos));
         }
     }
 

@@ -110,6 +110,10 @@ public final class AppliedState {
         return state;
     }
 
+    static long decodeCatalogVersion(byte[] encodedHeader) {
+        return HEADER_CODEC.decode(encodedHeader).catalogVersion();
+    }
+
     public int shardId() {
         return shardId;
     }

@@ -1,8 +1,11 @@
 package io.lockstep.shard.state;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lockstep.protocol.cluster.StoredCatalogVersion;
 import io.lockstep.replication.SnapshotWriter;
+import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.shard.change.StorageKeys;
 import java.util.Arrays;
@@ -11,15 +14,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Installs a {@link SnapshotExport}. The header is written last, and a restart deletes a shard that has none. */
 public final class SnapshotImport implements SnapshotWriter {
+    private static final long CATALOG_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+    private final EventLoop loop;
     private final ShardStore store;
     private final StateWriter writer;
+    private final StoredCatalogVersion storedCatalog;
     private final int shardId;
     private final Consumer<AppliedState> onInstalled;
     private byte @Nullable [] header;
     private byte @Nullable [] partialValue;
     private int partialLength;
 
-    public SnapshotImport(ShardStore store, StateWriter writer, int shardId, Consumer<AppliedState> onInstalled) {
+    public SnapshotImport(
+            EventLoop loop,
+            ShardStore store,
+            StateWriter writer,
+            StoredCatalogVersion storedCatalog,
+            int shardId,
+            Consumer<AppliedState> onInstalled) {
+        this.loop = loop;
+        this.storedCatalog = storedCatalog;
         this.store = store;
         this.writer = writer;
         this.shardId = shardId;
@@ -43,7 +58,15 @@ public final class SnapshotImport implements SnapshotWriter {
                         }
                     }
                 },
-                onWritten);
+                () -> awaitCatalog(onWritten));
+    }
+
+    private void awaitCatalog(Runnable onStored) {
+        if (header == null || storedCatalog.requireVersion(AppliedState.decodeCatalogVersion(header))) {
+            onStored.run();
+        } else {
+            loop.schedule(CATALOG_POLL_INTERVAL_NANOS, () -> awaitCatalog(onStored));
+        }
     }
 
     /** Returns the value if this part completes it. */

@@ -190,8 +190,41 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
         runForSeconds(5);
         int id = forceRecovery().queryInt("SELECT id FROM orders");
 
-        knownBug.expectFailure("expected: 2 but was: 1");
         assertThat(id).isEqualTo(2);
+    }
+
+    /** Without the catalog, the survivor must lack the rows too, whether it leads their shard or follows. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void indexMatchesTheRowsOfASurvivorThatGotNoCatalog(boolean canFetchCatalog) {
+        startCluster(4, DEFAULT_SETTINGS, id -> id == 2 ? List.of(Role.CONTROLLER) : List.of(Role.values()));
+        ScriptedSession session = openSession(0);
+        session.execute(
+                "SET lockstep.atomicity = 'per_key'",
+                "CREATE TABLE lines (k int, i int, v int, PRIMARY KEY (k, i))",
+                "CREATE INDEX by_value ON lines (k, v)",
+                "INSERT INTO lines SELECT k, 1, 10 FROM generate_series(1, 20) k");
+        simulation.node(2).crash();
+        simulation.network().setInterceptor((sender, destination, message) -> {
+            boolean isDropped = List.of(sender, destination).contains(Service.CLUSTER_FEED.addressOn(DATA_NODE_ID))
+                    || (!canFetchCatalog && destination.equals(Service.CONTROLLER.addressOn(DATA_NODE_ID)));
+            return isDropped ? null : message;
+        });
+        runForSeconds(10);
+        session.query("DROP INDEX by_value");
+        for (int key = 1; key <= 20; key++) {
+            // It fails on the shards that the survivor leads without the catalog. A new session needs no cut.
+            openSession(0).query("UPDATE lines SET v = 20 WHERE k = " + key);
+        }
+        runForSeconds(5);
+        session = forceRecovery();
+
+        for (int key = 1; key <= 20; key++) {
+            int value = session.queryInt("SELECT v FROM lines WHERE i = 1 AND k = " + key);
+            assertThat(session.queryInt("SELECT count(*) FROM lines WHERE k = %d AND v = %d".formatted(key, value)))
+                    .isEqualTo(1);
+        }
+        assertThat(session.queryInt("SELECT sum(v) FROM lines")).isEqualTo(canFetchCatalog ? 400 : 200);
     }
 
     private static int countChecks(ScriptedSession session) {
