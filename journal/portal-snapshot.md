@@ -14,10 +14,13 @@ A named portal of a plain read starts, and fetches its first page, before any ot
 that its Execute follows directly runs as before. Queries that lock or have side effects still start at Execute. `BEGIN` and `ROLLBACK`
 start no portal: an independent model tester found that `BEGIN READ ONLY` after a Bind got `25001` otherwise.
 
+That made a bound portal whose query fails abort its transaction, even if it was never executed. `RecoverableRead` now undoes the read as a
+savepoint would, and the portal keeps an error of class 21 or 22 for its Execute.
+
 ## Cost
 
-A bound portal holds one page in memory, and an error in that page comes at the Sync.
+A bound portal holds one page in memory, and any other error in that page, such as a timeout, comes at the Sync.
 
 ## Test
 
-`SnapshotLifetimeSimulationTest.portalTakesItsSnapshotAtBind`.
+`SnapshotLifetimeSimulationTest.portalTakesItsSnapshotAtBind` and `failingPortalAffectsItsTransactionOnlyIfItIsExecuted`.

@@ -8,7 +8,10 @@ which failed before its fix; `edge-cases.sql` compares neighbouring cases with a
 | `jsonb_agg(DISTINCT x)` | It compared and sorted the JSON texts | `to_jsonb(array_agg(DISTINCT x))` | |
 | `nextval` with `OFFSET` | The projection moved above the limit | It stays if it has a side effect | |
 | Two equal volatile items, one a sort key | The second was postponed | It reads the key, as in PostgreSQL | |
-| A scalar subquery in an untaken branch of a keyed read | The shard computes all scans of the request | The gateway computes an output that can fail. A failing filter still runs on the shard | |
+| A scalar subquery in an untaken branch of a keyed read | The shard computes all scans of the request | The gateway computes an output that can fail | |
+| A failing filter in such a subquery | The same | After the error, a second keyed read leaves the fallible steps to the gateway | |
+| A subquery or `nextval` in an untaken branch of `UPDATE` or `DELETE` | The gateway computed it before the shard read the row | The gateway locks and reads the row, and evaluates the whole `CASE` or `COALESCE` | 2 |
+| `'294277-01-01 00:30+01'` | The range check preceded the offset | It checks the instant | |
 | `current_setting` or `clock_timestamp` before a function that waits | The statement starts again after the wait, and replayed only the calls with side effects | `SessionReads` replays these reads too, and the time zone | |
 | `pg_matviews.definition` after a rename | It showed the stored text | `ViewText` binds the text to find the relation names | |
 | `USING` of numerics | It always showed the left column | An inner join shows the one that needs no conversion | 2 |
@@ -19,11 +22,15 @@ which failed before its fix; `edge-cases.sql` compares neighbouring cases with a
 
 The upgrade rebuilds the views that call `to_char`, or `greatest` or `least` of `char(n)`.
 
+A write with such a branch costs a read before it, and gets `40001` after a concurrent update where it cannot lock first. The first attempt
+for the keyed read fell back to scans at a cut, which a writable `SERIALIZABLE` block refuses. Always filtering on the gateway would have
+transferred every row under the key.
+
 ## Not fixed
 
 - RE2 finds the longest match, but splits it among the groups by the order of the alternatives. PostgreSQL's rule needs another engine.
-- A write evaluates `nextval` and subqueries in untaken branches, as the manual says. The gateway computes them before the shard
-  reads the row that selects the branch.
+- `ON CONFLICT` and `RETURNING` evaluate `nextval` and subqueries in untaken branches, because only the shard sees the row that selects the
+  branch. So does an `UPDATE` of the primary key: the plan that reads rows first gave `25000` for a move to another shard key value.
 - A cascade may remove the child of a `NO ACTION` key. PostgreSQL's error depends on the order of its triggers, and no orphan remains here.
 - `=` and `@>` refuse stored `jsonb` beyond the limits. A comparison has no signature that could carry a revision, and a view that
   met such a value on both releases would retract rows that it never had.

@@ -1,5 +1,9 @@
 package io.lockstep.gateway.query;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Collectors;
+import java.util.Map;
+import io.lockstep.sql.plan.ConditionalBranches;
 import com.google.common.collect.Lists;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
@@ -43,8 +47,15 @@ final class KeyedRead {
     private final List<ShardPlan> scans = new ArrayList<>();
     private final Plan remainder;
 
+    /** Replaces this read if the shard fails, maybe in a subquery whose branch is not taken. It transfers more rows. */
+    private final @Nullable KeyedRead fallback;
+
     KeyedRead(Catalog catalog, Plan plan) {
-        remainder = replaceScanQueries(plan, query -> {
+        this(catalog, plan, /* isFallback= */ false);
+    }
+
+    private KeyedRead(Catalog catalog, Plan plan, boolean isFallback) {
+        remainder = replaceScanQueries(plan, isFallback, query -> {
             Expression shardKey = query.scan() instanceof Plan.TableScan scan
                     ? ShardKeyFilter.split(scan.table(), query.filter()).value()
                     : null;
@@ -57,6 +68,8 @@ final class KeyedRead {
             return Plans.scanIntermediateResult(
                     RESULT_PREFIX + (scans.size() - 1), Lists.transform(query.outputs(), Expression::type));
         });
+        KeyedRead candidate = !isFallback && hasFallibleBranch(plan) ? new KeyedRead(catalog, plan, true) : null;
+        fallback = candidate != null && candidate.scanCount() == scanCount() ? candidate : null;
     }
 
     /**
@@ -64,17 +77,26 @@ final class KeyedRead {
      * subqueries are left alone, since their keys vary by row.
      */
     static Plan replaceScanQueries(Plan node, Function<ScanQuery, @Nullable Plan> replacer) {
+        return replaceScanQueries(node, /* isFallback= */ false, replacer);
+    }
+
+    private static Plan replaceScanQueries(Plan node, boolean isFallback, Function<ScanQuery, @Nullable Plan> replacer) {
         ScanQuery query = ScanQuery.match(node);
         if (query != null) {
             return Objects.requireNonNullElse(replacer.apply(query), node);
         }
+        return replaceInSubqueries(
+                Plans.mapInputs(node, input -> replaceScanQueries(input, isFallback, replacer)), isFallback, replacer);
+    }
+
+    private static Plan replaceInSubqueries(Plan node, boolean isFallback, Function<ScanQuery, @Nullable Plan> replacer) {
         return Plans.mapExpressions(
-                Plans.mapInputs(node, input -> replaceScanQueries(input, replacer)),
+                node,
                 root -> Expressions.rewrite(
                         root,
                         expression -> expression instanceof Expression.Subquery subquery
                                         && subquery.arguments().isEmpty()
-                                ? subquery.withPlan(replaceInSubquery(subquery, replacer))
+                                ? subquery.withPlan(isFallback ? replaceInfallibleScans(subquery.plan(), replacer) : replaceInSubquery(subquery, replacer))
                                 : expression));
     }
 
@@ -85,6 +107,37 @@ final class KeyedRead {
                         && project.expressions().stream().anyMatch(Expressions::canFail)
                 ? Plans.mapInputs(project, input -> replaceScanQueries(input, replacer))
                 : replaceScanQueries(subquery.plan(), replacer);
+    }
+
+    /** Leaves each step that can fail on a row to the gateway, which runs a subquery only when its value is needed. */
+    private static Plan replaceInfallibleScans(Plan node, Function<ScanQuery, @Nullable Plan> replacer) {
+        ScanQuery query = ScanQuery.match(node);
+        if (query != null && isInfallible(query.filter()) && query.outputs().stream().allMatch(KeyedRead::isInfallible)) {
+            return Objects.requireNonNullElse(replacer.apply(query), node);
+        }
+        if (query != null && node instanceof Plan.Filter filter && !isInfallible(filter.predicate())) {
+            Map<Boolean, List<Expression>> conjuncts = Expressions.splitConjuncts(filter.predicate()).stream()
+                    .collect(Collectors.partitioningBy(KeyedRead::isInfallible));
+            return Plans.addFilter(
+                    replaceInfallibleScans(Plans.addFilter(filter.input(), requireNonNull(conjuncts.get(true))), replacer),
+                    requireNonNull(conjuncts.get(false)));
+        }
+        return replaceInSubqueries(
+                Plans.mapInputs(node, input -> replaceInfallibleScans(input, replacer)), /* isFallback= */ true, replacer);
+    }
+
+    private static boolean isInfallible(Expression expression) {
+        return Expressions.splitConjuncts(expression).stream()
+                .allMatch(conjunct -> Expressions.isSafeOnAnyRow(conjunct) || !Expressions.canFail(conjunct));
+    }
+
+    private static boolean hasFallibleBranch(Plan plan) {
+        return Plans.containsExpression(
+                plan,
+                node -> ConditionalBranches.maySkip(
+                        node,
+                        operand -> operand instanceof Expression.Subquery subquery
+                                && Plans.containsExpression(subquery.plan(), Expressions::canFail)));
     }
 
     int scanCount() {
@@ -110,6 +163,14 @@ final class KeyedRead {
     }
 
     LoopFuture<RowSource> open(StatementContext context, ByteKey key) {
+        KeyedRead replacement = fallback;
+        return replacement == null
+                ? openShardRead(context, key)
+                : RecoverableRead.execute(
+                        context.session(), () -> openShardRead(context, key), _ -> replacement.open(context, key));
+    }
+
+    private LoopFuture<RowSource> openShardRead(StatementContext context, ByteKey key) {
         Session session = context.session();
         LoopFuture<byte[]> packing = SessionWork.compute(session, () -> MeteredRows.encodeRow(context.parameters()));
         return packing.thenCompose(parameters -> readScans(session, key, parameters))

@@ -32,6 +32,7 @@ final class ResultCursor {
     private Runnable pageMemoryRelease = () -> {};
     private boolean isLastPage;
     private boolean hasFailed;
+    private @Nullable Throwable unreportedFailure;
     private boolean hasFilledOutput;
     private long sentRowCount;
 
@@ -49,6 +50,14 @@ final class ResultCursor {
         this.command = command;
     }
 
+    /** Creates the cursor of a query that has failed before the client asked for its rows. */
+    static ResultCursor ofFailure(Throwable failure) {
+        ResultCursor cursor = new ResultCursor(RowSource.of(List.of()), "SELECT");
+        cursor.hasFailed = true;
+        cursor.unreportedFailure = failure;
+        return cursor;
+    }
+
     String command() {
         return command;
     }
@@ -59,6 +68,11 @@ final class ResultCursor {
 
     /** Sends up to {@code maxRowCount} rows, and returns their number. {@code encoder} may run off the loop. */
     LoopFuture<Long> sendRows(Session session, long maxRowCount, RowEncoder encoder) {
+        Throwable startFailure = unreportedFailure;
+        if (startFailure != null) {
+            unreportedFailure = null;
+            return LoopFuture.failedFuture(startFailure);
+        }
         if (hasFailed) {
             throw new SqlException(SqlState.INVALID_CURSOR_STATE, "the cursor has failed earlier");
         }

@@ -1,5 +1,6 @@
 package io.lockstep.gateway.statement;
 
+import io.lockstep.gateway.query.RecoverableRead;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.query.Explainer;
@@ -134,8 +135,17 @@ public final class StatementExecutor {
                     retries = null;
                     return flushWrites()
                             .thenCompose(_ -> session.hasCurrentSchema() ? LoopFuture.DONE : session.awaitLease())
-                            .thenCompose(_ -> bindToCatalog(portal, NO_ROWS));
+                            .thenCompose(_ -> startBoundPortal(portal));
                 });
+    }
+
+    /** As in PostgreSQL, an expression that fails affects the transaction only if the portal is executed. */
+    private LoopFuture<Void> startBoundPortal(Portal portal) {
+        lazyTransaction.start();
+        return RecoverableRead.execute(session, () -> bindToCatalog(portal, NO_ROWS), failure -> {
+            portal.setCursor(ResultCursor.ofFailure(failure));
+            return LoopFuture.DONE;
+        });
     }
 
     /** Runs the queued writes, without committing them, and writes their replies. */

@@ -336,7 +336,7 @@ public final class RowParticipant implements Participant {
     }
 
     /** Returns the number of statements in effect under each key. Requires a flush. */
-    int[] createSavepoint() {
+    public int[] createSavepoint() {
         return keys.stream()
                 .mapToInt(key -> key.shardTransaction.statementCount())
                 .toArray();
@@ -347,7 +347,7 @@ public final class RowParticipant implements Participant {
      *
      * @param keepsLocks whether the keys that were locked after {@code savepoint} stay locked
      */
-    void rollBackTo(int[] savepoint, boolean keepsLocks) {
+    public void rollBackTo(int[] savepoint, boolean keepsLocks) {
         Set<KeyTransaction> released = new HashSet<>();
         for (int index = 0; index < keys.size(); index++) {
             KeyTransaction key = keys.get(index);

@@ -1,5 +1,6 @@
 package io.lockstep.sql.analyzer;
 
+import io.lockstep.sql.catalog.FeatureVersion;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
@@ -91,6 +92,7 @@ final class ModificationBinder {
 
     private BoundCommand bind() {
         boolean needsGatewayPerRow = !(input instanceof Plan.TableScan)
+                || selectsBranchesOnGateway()
                 || Stream.of(
                                 List.of(where),
                                 Lists.transform(assignments, WritePlan.Assignment::value),
@@ -99,6 +101,17 @@ final class ModificationBinder {
                         .anyMatch(ParameterHoister::needsGatewayPerRow);
         ShardKeyFilter filter = ShardKeyFilter.split(table, where);
         return WriteTarget.createCommand(needsGatewayPerRow ? planPerRow(filter) : planPerShardKey(filter), returning);
+    }
+
+    /**
+     * An earlier version's {@link RowRecheck} skips a changed row silently, and a plan that finds its rows one by one cannot move
+     * them to another shard key value.
+     */
+    private boolean selectsBranchesOnGateway() {
+        return analysis.getCatalog().featureVersion() >= FeatureVersion.CONCURRENT_UPDATE_ERROR
+                && assignments.stream().noneMatch(assignment -> table.primaryKey().contains(assignment.column()))
+                && Stream.concat(Stream.of(where), assignments.stream().map(WritePlan.Assignment::value))
+                        .anyMatch(ParameterHoister::hasGatewayBranch);
     }
 
     private Command.Write planPerShardKey(ShardKeyFilter filter) {
@@ -142,7 +155,7 @@ final class ModificationBinder {
 
     private Command.Write planPerRow(ShardKeyFilter filter) {
         ParameterHoister hoister = new ParameterHoister(
-                analysis.getParameterTypes().size(), table.columns().size());
+                analysis.getParameterTypes().size(), table.columns().size(), selectsBranchesOnGateway());
         List<Expression> key = table.primaryKey().stream()
                 .map(Plans.getColumnReferences(input)::get)
                 .map(hoister::addParameter)

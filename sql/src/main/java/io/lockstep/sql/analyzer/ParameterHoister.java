@@ -1,5 +1,7 @@
 package io.lockstep.sql.analyzer;
 
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.ConditionalBranches;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
@@ -15,15 +17,21 @@ final class ParameterHoister {
 
     private final int firstIndex;
     private final int tableWidth;
+    private final boolean hoistsConditionals;
     private final List<Expression> hoisted = new ArrayList<>();
 
     /** Creates a hoister of expressions without columns, whose first parameter has the index {@code firstIndex}. */
     ParameterHoister(int firstIndex) {
-        this(firstIndex, NO_SOURCE_ROW);
+        this(firstIndex, NO_SOURCE_ROW, false);
     }
 
-    /** Creates a hoister for a gateway that has read the row, followed from column {@code tableWidth} by joined ones. */
-    ParameterHoister(int firstIndex, int tableWidth) {
+    /**
+     * Creates a hoister for a gateway that has read the row, followed from column {@code tableWidth} by joined ones.
+     *
+     * @param hoistsConditionals whether the gateway evaluates the whole of each CASE or COALESCE that {@link #hasGatewayBranch}
+     */
+    ParameterHoister(int firstIndex, int tableWidth, boolean hoistsConditionals) {
+        this.hoistsConditionals = hoistsConditionals;
         this.firstIndex = firstIndex;
         this.tableWidth = tableWidth;
     }
@@ -45,6 +53,22 @@ final class ParameterHoister {
         return columns;
     }
 
+    /** Returns whether the row decides if a part of {@code expression} runs that needs the gateway, and can fail or has an effect. */
+    static boolean hasGatewayBranch(Expression expression) {
+        return Expressions.anyMatch(expression, ParameterHoister::selectsGatewayBranch);
+    }
+
+    /** Returns the columns that the gateway reads to compute the hoisted parts of {@code expression}. */
+    BitSet findHoistedColumns(Expression expression) {
+        BitSet columns = findGatewayColumns(expression);
+        Expressions.forEachNode(expression, node -> {
+            if (hoistsConditionals && selectsGatewayBranch(node)) {
+                columns.or(Expressions.getReferencedColumns(node));
+            }
+        });
+        return columns;
+    }
+
     List<Expression> getHoistedExpressions() {
         return hoisted;
     }
@@ -57,6 +81,13 @@ final class ParameterHoister {
     }
 
     Expression hoist(Expression expression) {
+        return hoist(expression, hoistsConditionals);
+    }
+
+    private Expression hoist(Expression expression, boolean includesConditionals) {
+        if (includesConditionals && selectsGatewayBranch(expression)) {
+            return addParameter(expression);
+        }
         if (expression instanceof Expression.Column column) {
             return column.index() < tableWidth ? column : addParameter(column);
         }
@@ -66,7 +97,7 @@ final class ParameterHoister {
             return ScanQuery.isPortable(expression) ? expression : addParameter(expression);
         }
         if (!needsGateway(expression)) {
-            return Expressions.mapChildren(expression, this::hoist);
+            return Expressions.mapChildren(expression, child -> hoist(child, includesConditionals));
         }
         if (tableWidth == NO_SOURCE_ROW) {
             throw createWrittenRowError();
@@ -93,7 +124,7 @@ final class ParameterHoister {
                 throw createWrittenRowError();
             }
         }
-        return hoistAll(outputs);
+        return outputs.stream().map(output -> hoist(output, false)).toList();
     }
 
     Expression addParameter(Expression value) {
@@ -105,6 +136,22 @@ final class ParameterHoister {
     private static boolean needsGateway(Expression node) {
         return !ScanQuery.isPortable(
                 Expressions.mapChildren(node, child -> new Expression.Literal(null, child.type())));
+    }
+
+    private static boolean selectsGatewayBranch(Expression node) {
+        return ConditionalBranches.maySkip(node, ParameterHoister::isObservableGatewayNode)
+                && (hasColumns(node) || Expressions.isVolatile(node));
+    }
+
+    /** Returns whether {@code node} needs the gateway, and evaluating it needlessly could fail or have an effect. */
+    private static boolean isObservableGatewayNode(Expression node) {
+        if (node instanceof Expression.Subquery subquery) {
+            return subquery.kind() == Expression.SubqueryKind.SCALAR
+                    || Plans.containsExpression(subquery.plan(), Expressions::canFail);
+        }
+        // A session function without arguments, such as current_user, cannot fail.
+        return Expressions.isSideEffectCall(node)
+                || (needsGateway(node) && !Expressions.getChildren(node).isEmpty());
     }
 
     private static boolean hasColumns(Expression expression) {

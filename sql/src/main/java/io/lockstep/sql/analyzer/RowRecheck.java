@@ -37,7 +37,7 @@ final class RowRecheck {
         this.hoister = hoister;
         for (Expression conjunct : Expressions.splitConjuncts(where)) {
             if (isRepeatable(conjunct)
-                    && retainMutableColumns(ParameterHoister.findGatewayColumns(conjunct))
+                    && retainMutableColumns(hoister.findHoistedColumns(conjunct))
                             .isEmpty()) {
                 exactConjuncts.add(conjunct);
             } else {
@@ -45,7 +45,7 @@ final class RowRecheck {
             }
         }
         assignedValues.forEach(
-                value -> guardedColumns.or(retainMutableColumns(ParameterHoister.findGatewayColumns(value))));
+                value -> guardedColumns.or(retainMutableColumns(hoister.findHoistedColumns(value))));
     }
 
     boolean hasGuardedColumns() {

@@ -1,5 +1,6 @@
 package io.lockstep.sql.type;
 
+import java.time.temporal.ChronoUnit;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import io.lockstep.sql.SqlException;
@@ -94,12 +95,15 @@ final class DateTimeParser {
         if (kind == TypeKind.TIME) {
             return timeMicros;
         }
+        if (kind == TypeKind.TIMESTAMPTZ) {
+            return DateTimes.convertToInstant(
+                    LocalDate.of(year, month, day).atStartOfDay().plus(timeMicros, ChronoUnit.MICROS), zone);
+        }
         long date = DateTimes.fromLocalDate(LocalDate.of(year, month, day));
         if (kind == TypeKind.DATE) {
             return date;
         }
-        long timestamp = DateTimes.checkTimestamp(DateTimes.convertDateToTimestamp(date) + timeMicros);
-        return kind == TypeKind.TIMESTAMP ? timestamp : DateTimes.convertToInstant(timestamp, zone);
+        return DateTimes.checkTimestamp(DateTimes.convertDateToTimestamp(date) + timeMicros);
     }
 
     private boolean parseDate() {

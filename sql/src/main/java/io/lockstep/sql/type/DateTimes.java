@@ -97,15 +97,14 @@ public final class DateTimes {
 
     /** Converts a timestamp in {@code zone} to a timestamptz. A skipped or repeated time takes the smaller offset. */
     public static long convertToInstant(long timestamp, ZoneId zone) {
-        if (isInfinite(timestamp)) {
-            return timestamp;
-        }
-        long epochSecond = toLocalDateTime(timestamp)
-                .atZone(zone)
-                .withLaterOffsetAtOverlap()
-                .toEpochSecond();
-        return checkTimestamp(
-                (epochSecond - EPOCH_SECOND) * MICROS_PER_SECOND + Math.floorMod(timestamp, MICROS_PER_SECOND));
+        return isInfinite(timestamp) ? timestamp : convertToInstant(toLocalDateTime(timestamp), zone);
+    }
+
+    /** Only the result must be in range: {@code localTime} can be beyond it by the offset of {@code zone}. */
+    static long convertToInstant(LocalDateTime localTime, ZoneId zone) {
+        long seconds = localTime.atZone(zone).withLaterOffsetAtOverlap().toEpochSecond() - EPOCH_SECOND;
+        return checkTimestamp(LongMath.saturatedAdd(
+                LongMath.saturatedMultiply(seconds, MICROS_PER_SECOND), localTime.getNano() / 1000));
     }
 
     public static long checkDate(long date) {

@@ -64,6 +64,28 @@ class SnapshotLifetimeSimulationTest extends ScriptedSimulationBase {
         assertThat(result).isEqualTo("1");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "WHERE id = 1", "WHERE id = 2"})
+    void failingPortalAffectsItsTransactionOnlyIfItIsExecuted(String filter) {
+        session.execute("INSERT INTO orders VALUES (1)");
+        for (boolean isExecuted : new boolean[] {true, false}) {
+            session.execute("BEGIN", "INSERT INTO orders VALUES (2)");
+            session.sendMessages(new FrontendMessages()
+                    .addParse("", "SELECT 1 / (id - id) FROM orders " + filter)
+                    .addBind("portal", "")
+                    .addSync());
+            assertThat(session.awaitResult()).isEmpty();
+            assertThat(session.query("SELECT id FROM orders WHERE id = 2")).isEqualTo("2");
+            if (isExecuted) {
+                session.sendMessages(new FrontendMessages().addExecute("portal", 0).addSync());
+                assertThat(session.awaitResult()).isEqualTo("ERROR 22012");
+            }
+            session.execute("COMMIT");
+
+            assertThat(session.query("SELECT count(*) FROM orders")).isEqualTo(isExecuted ? "1" : "2");
+        }
+    }
+
     @Test
     void boundPortalJoinsAReadOnlyTransaction() {
         session.execute("INSERT INTO orders VALUES (1)");
