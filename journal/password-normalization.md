@@ -14,11 +14,14 @@ before it.
 
 `PasswordNormalizer` applies libpq's order to the library's tables.
 
+That locked out pgjdbc, which uses the library, and so the `lockstep` command. From feature version 2, a verifier has a second pair of keys
+with the same salt if the two normal forms differ, and a login may prove either.
+
 ## Cost
 
-pgjdbc uses that library, and a verifier fits only one of the two results. Newly set passwords with these characters therefore work through
-libpq and not through pgjdbc. Existing verifiers are unchanged.
+Such a verifier is not in PostgreSQL's format. One that a client computes, as psql's `\password` does, and one that already exists, fits only
+one of the drivers.
 
 ## Test
 
-`SessionEdgeCaseIT.unicodePasswordLogsInThroughLibpq`.
+`SessionEdgeCaseIT.unicodePasswordLogsInThroughLibpq`, `unicodePasswordLogsInThroughPgjdbc` and `commandLogsInWithAZeroWidthSpaceInItsPassword`.

@@ -28,9 +28,6 @@ transferred every row under the key.
 
 ## Not fixed
 
-- RE2 finds the longest match, but splits it among the groups by the order of the alternatives. PostgreSQL's rule needs another engine.
 - `ON CONFLICT` and `RETURNING` evaluate `nextval` and subqueries in untaken branches, because only the shard sees the row that selects the
   branch. So does an `UPDATE` of the primary key: the plan that reads rows first gave `25000` for a move to another shard key value.
 - A cascade may remove the child of a `NO ACTION` key. PostgreSQL's error depends on the order of its triggers, and no orphan remains here.
-- `=` and `@>` refuse stored `jsonb` beyond the limits. A comparison has no signature that could carry a revision, and a view that
-  met such a value on both releases would retract rows that it never had.

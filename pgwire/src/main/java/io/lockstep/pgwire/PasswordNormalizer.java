@@ -1,10 +1,12 @@
 package io.lockstep.pgwire;
 
+import com.ongres.scram.common.StringPreparation;
 import com.ongres.stringprep.Tables;
 import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * SASLprep (RFC 4013) as libpq applies it. The SCRAM library's version differs in two points: libpq maps U+200B to a space, and
@@ -25,8 +27,23 @@ final class PasswordNormalizer {
 
     private PasswordNormalizer() {}
 
+    /** Returns what libpq hashes for {@code password}, followed by what pgjdbc hashes if that differs. */
+    static List<String> listNormalForms(String password) {
+        return Stream.of(normalize(password), normalizeAsPgjdbc(password))
+                .distinct()
+                .toList();
+    }
+
+    private static String normalizeAsPgjdbc(String password) {
+        // The library cannot handle a password of which nothing remains.
+        if (password.codePoints().allMatch(Tables::mapToNothing)) {
+            return password;
+        }
+        return new String(StringPreparation.POSTGRESQL_PREPARATION.normalize(password.toCharArray()));
+    }
+
     /** Returns a password that SASLprep refuses unchanged. */
-    static String normalize(String password) {
+    private static String normalize(String password) {
         int[] codePoints = password.codePoints()
                 .map(codePoint -> Tables.prohibitionNonAsciiSpace(codePoint) ? ' ' : codePoint)
                 .filter(codePoint -> !Tables.mapToNothing(codePoint))

@@ -59,13 +59,14 @@ final class ScramExchange {
         }
         String authMessage = transcript + "," + fields.group(1);
         byte[] proof = Base64.getDecoder().decode(fields.group(4));
-        if (!ScramFunctions.verifyClientProof(ScramVerifier.MECHANISM, proof, verifier.storedKey(), authMessage)) {
-            throw new SqlException(
-                    SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
+        for (ScramVerifier.Keys keys : verifier.keys()) {
+            if (ScramFunctions.verifyClientProof(ScramVerifier.MECHANISM, proof, keys.storedKey(), authMessage)) {
+                return "v="
+                        + encodeBase64(
+                                ScramFunctions.serverSignature(ScramVerifier.MECHANISM, keys.serverKey(), authMessage));
+            }
         }
-        return "v="
-                + encodeBase64(
-                        ScramFunctions.serverSignature(ScramVerifier.MECHANISM, verifier.serverKey(), authMessage));
+        throw new SqlException(SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
     }
 
     private static Matcher matchMessage(Pattern pattern, String message) {

@@ -8,15 +8,24 @@ import io.lockstep.sql.SqlException;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 import org.jspecify.annotations.Nullable;
 
-/** What a server stores instead of a password (RFC 5802), with the text format of PostgreSQL's {@code pg_authid}. */
-public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {
+/**
+ * What a server stores instead of a password (RFC 5802), with the text format of PostgreSQL's {@code pg_authid}.
+ *
+ * @param keys those of the password as libpq normalizes it, followed by those for pgjdbc if that normalizes it differently
+ */
+public record ScramVerifier(int iterationCount, byte[] salt, List<Keys> keys) {
+    public record Keys(byte[] storedKey, byte[] serverKey) {}
+
     /** The limit for input from clients. SASLprep cannot be interrupted, expands text 18 times and takes quadratic time at worst. */
     public static final int MAX_PASSWORD_LENGTH = 1024;
 
@@ -28,8 +37,8 @@ public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, b
     private static final int SALT_BYTES = 16;
     private static final String BASE64_SALT = "((?:[A-Za-z0-9+/]{4}){1,64}(?:[A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?)";
     private static final String BASE64_KEY = "([A-Za-z0-9+/]{43}=)";
-    private static final Pattern FORMAT = Pattern.compile(
-            MECHANISM_NAME + "\\$([1-9]\\d{0,8}):" + BASE64_SALT + "\\$" + BASE64_KEY + ":" + BASE64_KEY);
+    private static final Pattern FORMAT = Pattern.compile(MECHANISM_NAME + "\\$([1-9]\\d{0,8}):" + BASE64_SALT + "\\$"
+            + BASE64_KEY + ":" + BASE64_KEY + "(?:\\$" + BASE64_KEY + ":" + BASE64_KEY + ")?");
 
     /** PostgreSQL stores such a text as a hash. Taking it for the password would let whoever knows the hash log in. */
     private static final Pattern PASSWORD_HASH =
@@ -42,9 +51,24 @@ public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, b
         }
         byte[] salt = new byte[SALT_BYTES];
         random.nextBytes(salt);
-        byte[] saltedPassword = computeSaltedPassword(PasswordNormalizer.normalize(password), salt);
-        byte[] storedKey = ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, saltedPassword));
-        return new ScramVerifier(ITERATION_COUNT, salt, storedKey, ScramFunctions.serverKey(MECHANISM, saltedPassword));
+        return new ScramVerifier(
+                ITERATION_COUNT,
+                salt,
+                PasswordNormalizer.listNormalForms(password).stream()
+                        .map(form -> deriveKeys(form, salt))
+                        .toList());
+    }
+
+    /** Returns a verifier that PostgreSQL and earlier releases can read. */
+    public ScramVerifier retainLibpqKeys() {
+        return new ScramVerifier(iterationCount, salt, List.of(keys.getFirst()));
+    }
+
+    private static Keys deriveKeys(String password, byte[] salt) {
+        byte[] saltedPassword = computeSaltedPassword(password, salt);
+        return new Keys(
+                ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, saltedPassword)),
+                ScramFunctions.serverKey(MECHANISM, saltedPassword));
     }
 
     /** The library would apply its own preparation first. */
@@ -65,23 +89,28 @@ public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, b
             return null;
         }
         Base64.Decoder decoder = Base64.getDecoder();
-        return new ScramVerifier(
-                Integer.parseInt(matcher.group(1)),
-                decoder.decode(matcher.group(2)),
-                decoder.decode(matcher.group(3)),
-                decoder.decode(matcher.group(4)));
+        List<Keys> keys = IntStream.of(3, 5)
+                .filter(group -> matcher.group(group) != null)
+                .mapToObj(group ->
+                        new Keys(decoder.decode(matcher.group(group)), decoder.decode(matcher.group(group + 1))))
+                .toList();
+        return new ScramVerifier(Integer.parseInt(matcher.group(1)), decoder.decode(matcher.group(2)), keys);
     }
 
     /** Returns a stable verifier that no password matches, so that a failed login does not reveal unknown users. */
     public ScramVerifier deriveMockVerifier(String user) {
-        byte[] salt = ScramFunctions.hmac(MECHANISM, serverKey, ("mock salt " + user).getBytes(UTF_8));
-        byte[] zeroKey = new byte[storedKey.length];
-        return new ScramVerifier(ITERATION_COUNT, Arrays.copyOf(salt, SALT_BYTES), zeroKey, zeroKey);
+        byte[] salt =
+                ScramFunctions.hmac(MECHANISM, keys.getFirst().serverKey(), ("mock salt " + user).getBytes(UTF_8));
+        byte[] zeroKey = new byte[KEY_BITS / Byte.SIZE];
+        return new ScramVerifier(ITERATION_COUNT, Arrays.copyOf(salt, SALT_BYTES), List.of(new Keys(zeroKey, zeroKey)));
     }
 
     public String encode() {
         Base64.Encoder encoder = Base64.getEncoder();
-        return MECHANISM_NAME + "$" + iterationCount + ":" + encoder.encodeToString(salt) + "$"
-                + encoder.encodeToString(storedKey) + ":" + encoder.encodeToString(serverKey);
+        return MECHANISM_NAME + "$" + iterationCount + ":" + encoder.encodeToString(salt)
+                + keys.stream()
+                        .map(pair -> "$" + encoder.encodeToString(pair.storedKey()) + ":"
+                                + encoder.encodeToString(pair.serverKey()))
+                        .collect(Collectors.joining());
     }
 }

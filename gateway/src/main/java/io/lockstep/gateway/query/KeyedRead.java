@@ -1,9 +1,7 @@
 package io.lockstep.gateway.query;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Collectors;
-import java.util.Map;
-import io.lockstep.sql.plan.ConditionalBranches;
+
 import com.google.common.collect.Lists;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
@@ -21,6 +19,7 @@ import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.packed.MeteredRows;
+import io.lockstep.sql.plan.ConditionalBranches;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ScanQuery;
@@ -29,10 +28,12 @@ import io.lockstep.storage.ByteKey;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +81,8 @@ final class KeyedRead {
         return replaceScanQueries(node, /* isFallback= */ false, replacer);
     }
 
-    private static Plan replaceScanQueries(Plan node, boolean isFallback, Function<ScanQuery, @Nullable Plan> replacer) {
+    private static Plan replaceScanQueries(
+            Plan node, boolean isFallback, Function<ScanQuery, @Nullable Plan> replacer) {
         ScanQuery query = ScanQuery.match(node);
         if (query != null) {
             return Objects.requireNonNullElse(replacer.apply(query), node);
@@ -89,14 +91,18 @@ final class KeyedRead {
                 Plans.mapInputs(node, input -> replaceScanQueries(input, isFallback, replacer)), isFallback, replacer);
     }
 
-    private static Plan replaceInSubqueries(Plan node, boolean isFallback, Function<ScanQuery, @Nullable Plan> replacer) {
+    private static Plan replaceInSubqueries(
+            Plan node, boolean isFallback, Function<ScanQuery, @Nullable Plan> replacer) {
         return Plans.mapExpressions(
                 node,
                 root -> Expressions.rewrite(
                         root,
                         expression -> expression instanceof Expression.Subquery subquery
                                         && subquery.arguments().isEmpty()
-                                ? subquery.withPlan(isFallback ? replaceInfallibleScans(subquery.plan(), replacer) : replaceInSubquery(subquery, replacer))
+                                ? subquery.withPlan(
+                                        isFallback
+                                                ? replaceInfallibleScans(subquery.plan(), replacer)
+                                                : replaceInSubquery(subquery, replacer))
                                 : expression));
     }
 
@@ -112,18 +118,23 @@ final class KeyedRead {
     /** Leaves each step that can fail on a row to the gateway, which runs a subquery only when its value is needed. */
     private static Plan replaceInfallibleScans(Plan node, Function<ScanQuery, @Nullable Plan> replacer) {
         ScanQuery query = ScanQuery.match(node);
-        if (query != null && isInfallible(query.filter()) && query.outputs().stream().allMatch(KeyedRead::isInfallible)) {
+        if (query != null
+                && isInfallible(query.filter())
+                && query.outputs().stream().allMatch(KeyedRead::isInfallible)) {
             return Objects.requireNonNullElse(replacer.apply(query), node);
         }
         if (query != null && node instanceof Plan.Filter filter && !isInfallible(filter.predicate())) {
             Map<Boolean, List<Expression>> conjuncts = Expressions.splitConjuncts(filter.predicate()).stream()
                     .collect(Collectors.partitioningBy(KeyedRead::isInfallible));
             return Plans.addFilter(
-                    replaceInfallibleScans(Plans.addFilter(filter.input(), requireNonNull(conjuncts.get(true))), replacer),
+                    replaceInfallibleScans(
+                            Plans.addFilter(filter.input(), requireNonNull(conjuncts.get(true))), replacer),
                     requireNonNull(conjuncts.get(false)));
         }
         return replaceInSubqueries(
-                Plans.mapInputs(node, input -> replaceInfallibleScans(input, replacer)), /* isFallback= */ true, replacer);
+                Plans.mapInputs(node, input -> replaceInfallibleScans(input, replacer)),
+                /* isFallback= */ true,
+                replacer);
     }
 
     private static boolean isInfallible(Expression expression) {

@@ -19,7 +19,8 @@ public final class RecoverableRead {
         return rows.flush().thenCompose(_ -> {
             int[] savepoint = rows.createSavepoint();
             return Futures.call(read).exceptionallyCompose(failure -> {
-                if (!isEvaluationError(failure) || !rows.equals(session.coordinator().rows())) {
+                if (!isEvaluationError(failure)
+                        || !rows.equals(session.coordinator().rows())) {
                     return LoopFuture.failedFuture(failure);
                 }
                 rows.rollBackTo(savepoint, /* keepsLocks= */ true);

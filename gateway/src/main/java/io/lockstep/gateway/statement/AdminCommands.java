@@ -12,6 +12,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.plan.Command;
@@ -65,10 +66,7 @@ final class AdminCommands {
                     "a password of " + password.length() + " characters exceeds the limit of "
                             + ScramVerifier.MAX_PASSWORD_LENGTH);
         }
-        String verifier = password == null || ScramVerifier.tryDecode(password) != null
-                ? password
-                : ScramVerifier.fromPassword(password, session.lane().runtime().secretRandom())
-                        .encode();
+        String verifier = password == null ? null : createVerifier(session, catalog, password);
         CatalogChange change = user.isNew()
                 ? new CatalogChange.CreateUser(
                         user.name(),
@@ -76,6 +74,15 @@ final class AdminCommands {
                         Objects.requireNonNullElse(user.privilege(), Privilege.READ))
                 : new CatalogChange.AlterUser(user.name(), verifier, user.privilege());
         return changeSchema(session, catalog, new Command.Ddl(change, List.of(), List.of()));
+    }
+
+    private static String createVerifier(Session session, Catalog catalog, String password) {
+        ScramVerifier verifier = Objects.requireNonNullElseGet(
+                ScramVerifier.tryDecode(password),
+                () -> ScramVerifier.fromPassword(
+                        password, session.lane().runtime().secretRandom()));
+        return (catalog.featureVersion() >= FeatureVersion.PGJDBC_PASSWORD_KEYS ? verifier : verifier.retainLibpqKeys())
+                .encode();
     }
 
     static LoopFuture<Void> alterSystem(Session session, Command.AlterSystem setting) {

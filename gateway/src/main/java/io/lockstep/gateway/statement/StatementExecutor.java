@@ -1,9 +1,9 @@
 package io.lockstep.gateway.statement;
 
-import io.lockstep.gateway.query.RecoverableRead;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.query.Explainer;
+import io.lockstep.gateway.query.RecoverableRead;
 import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.session.SchemaChanges;
 import io.lockstep.gateway.session.Session;

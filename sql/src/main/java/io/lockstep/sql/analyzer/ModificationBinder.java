@@ -1,9 +1,9 @@
 package io.lockstep.sql.analyzer;
 
-import io.lockstep.sql.catalog.FeatureVersion;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.ComparisonOperator;
@@ -109,7 +109,8 @@ final class ModificationBinder {
      */
     private boolean selectsBranchesOnGateway() {
         return analysis.getCatalog().featureVersion() >= FeatureVersion.CONCURRENT_UPDATE_ERROR
-                && assignments.stream().noneMatch(assignment -> table.primaryKey().contains(assignment.column()))
+                && assignments.stream()
+                        .noneMatch(assignment -> table.primaryKey().contains(assignment.column()))
                 && Stream.concat(Stream.of(where), assignments.stream().map(WritePlan.Assignment::value))
                         .anyMatch(ParameterHoister::hasGatewayBranch);
     }

@@ -1,11 +1,11 @@
 package io.lockstep.sql.analyzer;
 
-import io.lockstep.sql.plan.Plans;
-import io.lockstep.sql.plan.ConditionalBranches;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.ConditionalBranches;
 import io.lockstep.sql.plan.Optimizer;
+import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ScanQuery;
 import java.util.ArrayList;
 import java.util.BitSet;

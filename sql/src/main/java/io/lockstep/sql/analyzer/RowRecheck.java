@@ -44,8 +44,7 @@ final class RowRecheck {
                 guardedColumns.or(retainMutableColumns(Expressions.getReferencedColumns(conjunct)));
             }
         }
-        assignedValues.forEach(
-                value -> guardedColumns.or(retainMutableColumns(hoister.findHoistedColumns(value))));
+        assignedValues.forEach(value -> guardedColumns.or(retainMutableColumns(hoister.findHoistedColumns(value))));
     }
 
     boolean hasGuardedColumns() {

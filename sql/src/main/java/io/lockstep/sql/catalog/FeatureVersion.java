@@ -25,6 +25,9 @@ public final class FeatureVersion {
      */
     public static final int CORRECTED_FUNCTIONS = 2;
 
+    /** A user's verifier may have a second pair of keys, for the password as pgjdbc normalizes it. */
+    public static final int PGJDBC_PASSWORD_KEYS = 2;
+
     /** The controller's leader contacts the nodes that are silent. */
     public static final int LEADER_ANNOUNCEMENTS = 2;
 

@@ -138,8 +138,7 @@ public final class ExpressionCompiler {
                         FunctionRegistry.getBySignature(call.function()), compileNodes(call.arguments()));
             case Expression.Cast cast -> CallEvaluators.castValue(cast, compileNode(cast.operand()));
             case Expression.Comparison node ->
-                ComparisonEvaluators.compareValues(
-                        node.operator(), node.left().type(), compileNode(node.left()), compileNode(node.right()));
+                ComparisonEvaluators.compareValues(node, compileNode(node.left()), compileNode(node.right()));
             case Expression.RowComparison node ->
                 ComparisonEvaluators.compareRows(
                         node.operator(), compileNodes(node.left()), compileNodes(node.right()));
@@ -160,7 +159,7 @@ public final class ExpressionCompiler {
             case Expression.Case node -> compileCase(node);
             case Expression.SimpleCase node ->
                 ComparisonEvaluators.selectByEquality(
-                        node.operand().type(),
+                        node,
                         compileNode(node.operand()),
                         compileNodes(node.candidates()),
                         compileNodes(node.results()),

@@ -3,6 +3,7 @@ package io.lockstep.sql.expression;
 import com.google.common.primitives.Longs;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.function.AggregateFunction;
 import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.function.EvaluationContext;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class ExpressionFactory {
     private final TypeCoercer coercer;
     private final CallResolver calls;
+    private final int featureVersion;
 
     /**
      * Creates a factory for one statement.
@@ -32,6 +34,7 @@ public final class ExpressionFactory {
     public ExpressionFactory(EvaluationContext context, int featureVersion, ObjIntConsumer<SqlType> onParameterTyped) {
         coercer = new TypeCoercer(context, featureVersion, onParameterTyped);
         calls = new CallResolver(coercer, featureVersion);
+        this.featureVersion = featureVersion;
     }
 
     /** Returns an integer, bigint or numeric literal, whichever is the first that holds {@code text}. */
@@ -114,7 +117,15 @@ public final class ExpressionFactory {
     public Expression.Comparison createComparison(ComparisonOperator operator, Expression left, Expression right) {
         SqlType type = inferParametersAsText(getComparisonType(operator, left.type(), right.type()), left, right);
         return new Expression.Comparison(
-                operator, coercer.coerceForComparison(left, type), coercer.coerceForComparison(right, type));
+                operator, coerceLeftOperand(left, type), coercer.coerceForComparison(right, type));
+    }
+
+    /** A comparison has no signature that could carry a revision, so its left operand carries that of jsonb. */
+    private Expression coerceLeftOperand(Expression left, SqlType type) {
+        Expression operand = coercer.coerceForComparison(left, type);
+        return type.is(TypeKind.JSONB) && featureVersion >= FeatureVersion.LIMITED_JSONB_RESULTS
+                ? createCall(ComparisonEvaluators.STORED_JSONB_FUNCTION, List.of(operand))
+                : operand;
     }
 
     public Expression createIsDistinct(Expression left, Expression right) {
@@ -174,10 +185,7 @@ public final class ExpressionFactory {
             throw SqlException.unsupported("a multidimensional array");
         }
         return new Expression.ArrayComparison(
-                operator,
-                coercer.coerceForComparison(left, type),
-                coercer.coerceForComparison(array, type.arrayType()),
-                isAll);
+                operator, coerceLeftOperand(left, type), coercer.coerceForComparison(array, type.arrayType()), isAll);
     }
 
     /** As in PostgreSQL, only the candidates without columns get a common type. Each other one is a separate comparison. */
@@ -235,7 +243,7 @@ public final class ExpressionFactory {
                 .reduce(operand.type(), (left, right) -> getComparisonType(ComparisonOperator.EQUAL, left, right));
         List<Expression> unified = unifyBranches(results, otherwise);
         return new Expression.SimpleCase(
-                coercer.coerceForComparison(operand, type),
+                coerceLeftOperand(operand, type),
                 candidates.stream()
                         .map(candidate -> coercer.coerceForComparison(candidate, type))
                         .toList(),

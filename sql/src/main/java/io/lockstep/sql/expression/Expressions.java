@@ -27,7 +27,7 @@ public final class Expressions {
 
     /** The signature prefixes of common functions that accept every value. */
     private static final ImmutableList<String> TOTAL_FUNCTIONS =
-            ImmutableList.of("lower(", "upper(", "length(", "||(", "md5(");
+            ImmutableList.of("lower(", "upper(", "length(", "||(", "md5(", ComparisonEvaluators.STORED_JSONB_FUNCTION);
 
     private Expressions() {}
 

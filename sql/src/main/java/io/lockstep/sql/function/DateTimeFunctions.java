@@ -1,6 +1,7 @@
 package io.lockstep.sql.function;
 
 import com.google.common.math.LongMath;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.type.DateTimes;
@@ -18,6 +19,8 @@ import java.util.function.Function;
 
 /** Date and time arithmetic, constructors and time zone conversion. */
 final class DateTimeFunctions {
+    private static final int UNITS_PER_SERIES_ELEMENT = 200;
+    private static final int BYTES_PER_SERIES_ELEMENT = 32;
     private static final int MAX_SERIES_LENGTH = 1_000_000;
 
     private DateTimeFunctions() {}
@@ -181,6 +184,8 @@ final class DateTimeFunctions {
                         SqlState.PROGRAM_LIMIT_EXCEEDED,
                         "generate_series is limited to " + MAX_SERIES_LENGTH + " timestamps");
             }
+            WorkMeter.chargeWork(UNITS_PER_SERIES_ELEMENT);
+            WorkMeter.chargeMemory(BYTES_PER_SERIES_ELEMENT);
             series.add(value);
         }
         return series;

@@ -20,12 +20,10 @@ import io.lockstep.sql.type.ValueCosts;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class JsonFunctions {
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
-    private static final long UNITS_PER_COMPARISON = 50;
     private static final long UNITS_PER_CONVERSION = 1000;
 
     /** Whether these are the implementations of {@link FeatureVersion#LIMITED_JSONB_RESULTS}. */
@@ -86,6 +83,7 @@ final class JsonFunctions {
                 "||(jsonb, jsonb): jsonb",
                 (String left, String right) -> format(concatenateNodes(parse(left), parse(right))));
         functions.addBinary("-(jsonb, text): jsonb", (String json, String key) -> format(removeKey(parse(json), key)));
+        functions.addUnary("lockstep.stored_jsonb(jsonb): jsonb", (String json) -> json);
         functions.addUnary("jsonb_typeof(jsonb): text", (String json) -> getTypeName(parse(json)));
         functions.addUnary("jsonb_array_length(jsonb): int4", (String json) ->
                 (long) parseContainer(json, "array").size());
@@ -197,46 +195,9 @@ final class JsonFunctions {
 
     private boolean containsDocument(String whole, String part) {
         JsonNode wholeNode = parse(whole);
-        // The limit on its depth bounds the recursion.
-        JsonNode partNode = Jsonb.parse(part);
-        return containsNode(
+        JsonNode partNode = parse(part);
+        return JsonContainment.containsNode(
                 wholeNode, wholeNode.isArray() && partNode.isValueNode() ? wrapInArray(partNode) : partNode);
-    }
-
-    private static boolean containsNode(JsonNode whole, JsonNode part) {
-        WorkMeter.chargeWork(
-                UNITS_PER_COMPARISON + (part.isTextual() ? part.textValue().length() : 0));
-        if (part.isObject()) {
-            return whole.isObject()
-                    && part.propertyStream()
-                            .allMatch(property -> containsNode(whole.path(property.getKey()), property.getValue()));
-        }
-        if (part.isArray()) {
-            return whole.isArray() && containsElements(whole, part);
-        }
-        return Jsonb.areEqual(whole, part);
-    }
-
-    /** Looks scalars up in a set. Containment of containers has no order, so each is compared with every candidate. */
-    private static boolean containsElements(JsonNode whole, JsonNode part) {
-        Set<JsonNode> scalars = new TreeSet<>(JsonFunctions::compareScalars);
-        List<JsonNode> containers = new ArrayList<>();
-        ValueCosts.chargeSortedSet(part.size());
-        part.forEach(element -> (element.isValueNode() ? scalars : containers).add(element));
-        whole.valueStream().filter(JsonNode::isValueNode).forEach(scalars::remove);
-        return scalars.isEmpty()
-                && containers.stream()
-                        .allMatch(
-                                element -> whole.valueStream().anyMatch(candidate -> containsNode(candidate, element)));
-    }
-
-    private static int compareScalars(JsonNode left, JsonNode right) {
-        if (left.getNodeType() != right.getNodeType()) {
-            return left.getNodeType().compareTo(right.getNodeType());
-        }
-        return left.isNumber()
-                ? ValueCosts.compareMetered(left.decimalValue(), right.decimalValue())
-                : ValueCosts.compareMetered(left.asText(), right.asText());
     }
 
     private List<Boolean> testKeys(String json, List<String> keys) {

@@ -63,6 +63,7 @@ final class NumericFunctions {
     /** Near 1 the library's error is absolute, so each leading zero of the result needs another digit. */
     private BigDecimal computeNaturalLogarithm(BigDecimal value, MathContext context) {
         if (!isCorrected) {
+            chargeUnscaledLogarithm(value);
             return BigDecimalMath.log(value, context);
         }
         BigDecimal distanceFromOne = value.subtract(BigDecimal.ONE);
@@ -77,6 +78,12 @@ final class NumericFunctions {
         return magnitude == 0
                 ? logarithm
                 : logarithm.add(BigDecimalMath.log(BigDecimal.TEN, extended).multiply(BigDecimal.valueOf(magnitude)));
+    }
+
+    /** The time of the library's logarithm grows with the magnitude of {@code value}. */
+    private static void chargeUnscaledLogarithm(BigDecimal value) {
+        long magnitude = BigDecimalMath.exponent(value);
+        WorkMeter.chargeWork(UNITS_PER_SQUARED_DIGIT * magnitude * magnitude);
     }
 
     private BigDecimal computeLogarithm(BigDecimal base, BigDecimal value) {
@@ -99,6 +106,9 @@ final class NumericFunctions {
                 : Math.max(base.scale(), exponent.scale());
         if (base.signum() == 0) {
             return computeRounded(0, minScale, _ -> exponent.signum() == 0 ? BigDecimal.ONE : BigDecimal.ZERO);
+        }
+        if (!isCorrected) {
+            chargeUnscaledLogarithm(base);
         }
         double digitCount = estimatePowerDigits(base.abs(), exponent);
         // As in PostgreSQL 15, a small result of an integer exponent gets no extra scale.

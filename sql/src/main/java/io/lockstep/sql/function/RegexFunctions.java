@@ -1,7 +1,6 @@
 package io.lockstep.sql.function;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Strings;
 import com.google.re2j.Matcher;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.FeatureVersion;
@@ -10,11 +9,14 @@ import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The operators and functions of regular expressions. */
 final class RegexFunctions {
+    private static final Pattern GROUP_REFERENCE = Pattern.compile("\\\\[1-9]");
+
     /** Whether these are the implementations of {@link FeatureVersion#CORRECTED_FUNCTIONS}. */
     private final boolean isCorrected;
 
@@ -59,33 +61,42 @@ final class RegexFunctions {
         functions.addBinary("regexp_split_to_array regexp_split_to_table(text, text): text[]", this::splitAtMatches);
     }
 
-    private Matcher createMatcher(String text, String regex, String flags) {
+    private RegularExpression compile(String regex, String flags, boolean needsGroups) {
         if (!CharMatcher.anyOf("ic").matchesAllOf(flags)) {
             throw SqlException.unsupported("regular expression option \"" + flags + "\"");
         }
-        return RegularExpression.compile(regex, flags.endsWith("i"), isCorrected)
-                .createMatcher(text);
+        return needsGroups
+                ? RegularExpression.compileWithGroups(regex, flags.endsWith("i"), isCorrected)
+                : RegularExpression.compile(regex, flags.endsWith("i"), isCorrected);
     }
 
     private @Nullable List<String> findGroups(String text, String regex, String flags) {
-        Matcher matcher = createMatcher(text, regex, flags);
-        return matcher.find()
-                ? IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
-                        .mapToObj(group -> matcher.start(group) < 0
-                                ? null
-                                : TextFunctions.copyElement(text, matcher.start(group), matcher.end(group)))
-                        .toList()
-                : null;
+        RegularExpression expression = compile(regex, flags, /* needsGroups= */ true);
+        Matcher matcher = expression.createMatcher(text);
+        if (!matcher.find()) {
+            return null;
+        }
+        int[] bounds = expression.findGroupBounds(matcher, text);
+        return IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
+                .mapToObj(group -> bounds[2 * group] < 0
+                        ? null
+                        : TextFunctions.copyElement(text, bounds[2 * group], bounds[2 * group + 1]))
+                .toList();
     }
 
     private String replaceMatches(String text, String regex, String replacement, String flags) {
-        Matcher matcher = createMatcher(text, regex, flags.replace("g", ""));
+        boolean needsGroups = GROUP_REFERENCE.matcher(replacement).find();
+        RegularExpression expression = compile(regex, flags.replace("g", ""), needsGroups);
+        Matcher matcher = expression.createMatcher(text);
         TextBuilder output = new TextBuilder();
         int copiedIndex = 0;
         for (boolean hasMatch = matcher.find();
                 hasMatch;
                 hasMatch = flags.contains("g") && findNextMatch(matcher, text)) {
-            appendReplacement(output.append(text, copiedIndex, matcher.start()), replacement, matcher);
+            int[] bounds = needsGroups
+                    ? expression.findGroupBounds(matcher, text)
+                    : new int[] {matcher.start(), matcher.end()};
+            appendReplacement(output.append(text, copiedIndex, matcher.start()), replacement, text, bounds);
             copiedIndex = matcher.end();
         }
         return output.append(text, copiedIndex, text.length()).build();
@@ -99,7 +110,7 @@ final class RegexFunctions {
                 : matcher.find();
     }
 
-    private static void appendReplacement(TextBuilder output, String replacement, Matcher matcher) {
+    private static void appendReplacement(TextBuilder output, String replacement, String text, int[] bounds) {
         ValueCosts.chargeValue(replacement, 0);
         for (int i = 0; i < replacement.length(); i++) {
             char escaped =
@@ -107,8 +118,8 @@ final class RegexFunctions {
             int group = "&123456789".indexOf(escaped);
             if (group < 0) {
                 output.append(replacement.charAt(i));
-            } else if (group <= matcher.groupCount()) {
-                output.append(Strings.nullToEmpty(matcher.group(group)));
+            } else if (2 * group < bounds.length && bounds[2 * group] >= 0) {
+                output.append(text, bounds[2 * group], bounds[2 * group + 1]);
             }
             i += group >= 0 || escaped == '\\' ? 1 : 0;
             Values.checkLength(output.length());
@@ -118,7 +129,7 @@ final class RegexFunctions {
     private List<String> splitAtMatches(String text, String regex) {
         List<String> parts = new ArrayList<>();
         int partStart = 0;
-        Matcher matcher = createMatcher(text, regex, "");
+        Matcher matcher = compile(regex, "", /* needsGroups= */ false).createMatcher(text);
         for (boolean hasMatch = matcher.find(); hasMatch; hasMatch = findNextMatch(matcher, text)) {
             if (matcher.end() > partStart && matcher.start() < text.length()) {
                 parts.add(TextFunctions.copyElement(text, partStart, matcher.start()));

@@ -4,6 +4,8 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Range;
 import com.google.common.primitives.Ints;
 import io.lockstep.sql.SqlException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,10 +30,13 @@ final class RegexTranslation {
      */
     private static final String ALTERNATIVE_SEPARATOR = "|\\x00|";
 
+    private static final String NEUTRAL_OPTION = "(?s)";
+
     /** RE2's case folding of these Cyrillic letters never terminates. */
     private static final Range<Integer> UNFOLDABLE_CODE_POINTS = Range.closed(0x1c80, 0x1c88);
 
     private final StringBuilder output = new StringBuilder();
+    private final List<String> tokens = new ArrayList<>();
     private final boolean isCorrected;
     private boolean ignoresCase;
     private boolean hasGreedyPart;
@@ -41,22 +46,32 @@ final class RegexTranslation {
     RegexTranslation(String regex, boolean ignoresCase, boolean isCorrected) {
         this.isCorrected = isCorrected;
         this.ignoresCase = ignoresCase;
+        int unclosedBracketCount = 0;
         for (Matcher token = (isCorrected ? CORRECTED_TOKEN : TOKEN).matcher(regex); token.find(); ) {
-            if (token.group("bracket") != null) {
-                output.append(translateBracket(token.group()));
-            } else if (token.group("quantifier") != null || token.group().equals("|")) {
-                boolean isReluctant =
-                        token.group().length() > 1 && token.group().endsWith("?");
-                hasReluctantPart |= isReluctant;
-                hasGreedyPart |= !isReluctant;
-                output.append(isCorrected && token.group().equals("|") ? ALTERNATIVE_SEPARATOR : token.group());
-            } else {
-                output.append(
-                        token.group().startsWith("(?")
-                                ? translateGroupPrefix(token.group())
-                                : translateAtom(token.group()));
+            // Finding that one bracket is not closed can take quadratic time.
+            if (token.group().equals("[") && ++unclosedBracketCount > 1) {
+                throw RegularExpression.createSyntaxError("missing closing ]");
+            }
+            String translated = translateToken(token);
+            output.append(isCorrected && translated.equals("|") ? ALTERNATIVE_SEPARATOR : translated);
+            if (!translated.equals(NEUTRAL_OPTION)) {
+                tokens.add(translated);
             }
         }
+    }
+
+    private String translateToken(Matcher token) {
+        String text = token.group();
+        if (token.group("bracket") != null) {
+            return translateBracket(text);
+        }
+        if (token.group("quantifier") != null || text.equals("|")) {
+            boolean isReluctant = text.length() > 1 && text.endsWith("?");
+            hasReluctantPart |= isReluctant;
+            hasGreedyPart |= !isReluctant;
+            return text;
+        }
+        return text.startsWith("(?") ? translateGroupPrefix(text) : translateAtom(text);
     }
 
     private static Pattern compileTokenPattern(String furtherMembers) {
@@ -82,6 +97,11 @@ final class RegexTranslation {
         return output.toString();
     }
 
+    /** Returns the atoms, operators and parentheses of the output. */
+    List<String> getTokens() {
+        return tokens;
+    }
+
     boolean hasGreedyPart() {
         return hasGreedyPart;
     }
@@ -95,7 +115,7 @@ final class RegexTranslation {
             throw SqlException.unsupported("the lookaround or option " + prefix + " in a regular expression");
         }
         ignoresCase |= prefix.contains("i");
-        return isCorrected && prefix.endsWith(")") ? "(?s)" : prefix;
+        return isCorrected && prefix.endsWith(")") ? NEUTRAL_OPTION : prefix;
     }
 
     /** In collation C only ASCII letters have a case, whereas RE2 folds all letters. */
@@ -111,7 +131,10 @@ final class RegexTranslation {
                     ? "[%c%c]".formatted(codePoint, codePoint ^ ('a' - 'A'))
                     : exact;
         }
-        return (isEscape ? UNFOLDABLE_CODE_POINTS.contains(codePoint) : codePoint > Ascii.MAX)
+        return (isEscape
+                        ? UNFOLDABLE_CODE_POINTS.contains(codePoint)
+                                || UNFOLDABLE_CODE_POINTS.contains(atom.codePointAt(1))
+                        : codePoint > Ascii.MAX)
                 ? "(?-i:" + exact + ")"
                 : exact;
     }

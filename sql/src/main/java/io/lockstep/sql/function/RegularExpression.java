@@ -10,6 +10,8 @@ import com.google.re2j.PatternSyntaxException;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A regular expression in PostgreSQL's syntax, compiled by RE2, whose matching takes linear time. */
 final class RegularExpression {
@@ -17,20 +19,23 @@ final class RegularExpression {
     private static final long MAX_EXPANSION = 100_000;
     private static final long MAX_CACHED_BYTES = 4 << 20;
     private static final long UNITS_PER_INSTRUCTION = 3;
+    private static final long AUTOMATON_BYTES_PER_INSTRUCTION = 1000;
     private static final Pattern REPETITION_BOUND = Pattern.compile("\\{(?:\\d+,)?(\\d{1,4}),?}");
     private static final Cache<Source, RegularExpression> CACHE = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_BYTES)
-            .weigher((Source _, RegularExpression expression) -> Ints.saturatedCast(expression.size.estimateBytes()))
+            .weigher((Source source, RegularExpression expression) ->
+                    Ints.saturatedCast(expression.size.estimateBytes(source)))
             .executor(Runnable::run)
             .build();
 
-    private record Source(String text, boolean ignoresCase, boolean isCorrected) {}
+    private record Source(String text, boolean ignoresCase, boolean isCorrected, boolean splitsGroups) {}
 
     /** Upper bounds of the compiled program. */
     private record ProgramSize(long instructionCount, long groupCount) {
         /** Each instruction can hold a matcher thread, which has two positions per group. */
-        long estimateBytes() {
-            return 1024 + instructionCount * (160 + 2 * Long.BYTES * groupCount);
+        long estimateBytes(Source source) {
+            long automatonBytes = source.splitsGroups() && groupCount > 0 ? AUTOMATON_BYTES_PER_INSTRUCTION : 0;
+            return 1024 + instructionCount * (160 + 2 * Long.BYTES * groupCount + automatonBytes);
         }
     }
 
@@ -38,12 +43,18 @@ final class RegularExpression {
     private final Pattern pattern;
     private final boolean hasMixedGreediness;
 
+    /** Null if RE2's division of a match is used. */
+    private final @Nullable RegexGroups groups;
+
     private RegularExpression(Source source) {
         size = checkSize(source.text());
         RegexTranslation translation = new RegexTranslation(source.text(), source.ignoresCase(), source.isCorrected());
         hasMixedGreediness = translation.hasGreedyPart() && translation.hasReluctantPart();
         pattern = compilePattern(
                 translation.getOutput(), translation.hasReluctantPart(), source.ignoresCase() && !source.isCorrected());
+        groups = source.splitsGroups() && !translation.hasReluctantPart()
+                ? RegexGroups.tryCreate(translation.getTokens(), pattern.groupCount())
+                : null;
     }
 
     static Pattern compilePattern(String re2Text, boolean isReluctant, boolean ignoresCase) {
@@ -58,10 +69,19 @@ final class RegularExpression {
     }
 
     static RegularExpression compile(String text, boolean ignoresCase, boolean isCorrected) {
-        Source source = new Source(text, ignoresCase, isCorrected);
+        return compile(new Source(text, ignoresCase, isCorrected, false));
+    }
+
+    /** Like {@link #compile}, for a caller of {@link #findGroupBounds}. */
+    static RegularExpression compileWithGroups(String text, boolean ignoresCase, boolean isCorrected) {
+        return compile(new Source(text, ignoresCase, isCorrected, isCorrected));
+    }
+
+    private static RegularExpression compile(Source source) {
+        String text = source.text();
         RegularExpression expression = CACHE.getIfPresent(source);
         // The charge assumes that most calls hit the cache, whose content varies between the runs of a simulation.
-        long programBytes = (expression == null ? checkSize(text) : expression.size).estimateBytes();
+        long programBytes = (expression == null ? checkSize(text) : expression.size).estimateBytes(source);
         WorkMeter meter = WorkMeter.getCurrent();
         // RE2 parses a literal in quadratic time.
         meter.addUnits(programBytes / 4 + (long) text.length() * text.length());
@@ -90,6 +110,16 @@ final class RegularExpression {
                     .withHint("Replace .*? with a negated bracket expression, such as [^>]*.");
         }
         return pattern.matcher(meterText(text));
+    }
+
+    /** Returns the start and the end of the current match of {@code matcher} in {@code text}, and of each group, or -1. */
+    int[] findGroupBounds(Matcher matcher, String text) {
+        if (groups != null) {
+            return groups.findBounds(text, matcher.start(), matcher.end());
+        }
+        return IntStream.rangeClosed(0, matcher.groupCount())
+                .flatMap(group -> IntStream.of(matcher.start(group), matcher.end(group)))
+                .toArray();
     }
 
     private CharSequence meterText(String text) {

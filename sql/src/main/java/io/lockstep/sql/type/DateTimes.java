@@ -8,6 +8,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 
 /** Converts date and timestamp values, which count from 2000-01-01, to and from {@code java.time}. */
 public final class DateTimes {
@@ -104,7 +105,7 @@ public final class DateTimes {
     static long convertToInstant(LocalDateTime localTime, ZoneId zone) {
         long seconds = localTime.atZone(zone).withLaterOffsetAtOverlap().toEpochSecond() - EPOCH_SECOND;
         return checkTimestamp(LongMath.saturatedAdd(
-                LongMath.saturatedMultiply(seconds, MICROS_PER_SECOND), localTime.getNano() / 1000));
+                LongMath.saturatedMultiply(seconds, MICROS_PER_SECOND), localTime.get(ChronoField.MICRO_OF_SECOND)));
     }
 
     public static long checkDate(long date) {

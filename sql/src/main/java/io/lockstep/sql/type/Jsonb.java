@@ -12,9 +12,12 @@ import com.google.common.base.Utf8;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Parses JSON and prints jsonb's canonical text: keys without duplicates, ordered by length and then by bytes. */
@@ -99,11 +102,26 @@ public final class Jsonb {
 
     /** Compares structurally, and numbers by value. */
     public static boolean areEqual(JsonNode left, JsonNode right) {
-        return left.equals(
-                (a, b) -> a.isNumber() && b.isNumber()
-                        ? a.decimalValue().compareTo(b.decimalValue())
-                        : a.equals(b) ? 0 : 1,
-                right);
+        Deque<Map.Entry<JsonNode, JsonNode>> pairs = new ArrayDeque<>(List.of(Map.entry(left, right)));
+        while (!pairs.isEmpty()) {
+            JsonNode first = pairs.getFirst().getKey();
+            JsonNode second = pairs.pop().getValue();
+            if (first.getNodeType() != second.getNodeType() || first.size() != second.size()) {
+                return false;
+            }
+            if (first.isObject()) {
+                first.forEachEntry((key, value) -> pairs.push(Map.entry(value, second.path(key))));
+            } else if (first.isArray()) {
+                for (int i = 0; i < first.size(); i++) {
+                    pairs.push(Map.entry(first.get(i), second.get(i)));
+                }
+            } else if (first.isNumber()
+                    ? first.decimalValue().compareTo(second.decimalValue()) != 0
+                    : !first.equals(second)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns the array of the jsonb texts {@code elements}, in which an SQL null becomes a JSON null. */

@@ -1,32 +1,72 @@
 package io.lockstep.testing.format;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lockstep.sql.expression.ComparisonOperator;
-import io.lockstep.sql.expression.Evaluator;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.expression.ExpressionFactory;
+import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.type.SqlType;
-import io.lockstep.testing.KnownBug;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Values beyond the limits of JSON input, which the functions of earlier releases could store. */
 class StoredJsonbTest {
-    @RegisterExtension
-    final KnownBug knownBug = new KnownBug();
+    private static final Expression LEFT = new Expression.Column(0, SqlType.JSONB);
+    private static final Expression RIGHT = new Expression.Column(1, SqlType.JSONB);
 
+    static Stream<String> listTemplates() {
+        return Stream.of(
+                nestInArrays("%s", 1001), nestInArrays("{\"a\": %s}", 50_000), "{\"" + "k".repeat(50_001) + "\": %s}");
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("listTemplates")
+    void valueCanBeCompared(String template) {
+        ExpressionFactory factory = createFactory(FeatureVersion.LATEST);
+        List<Expression> tests = List.of(
+                factory.createOperator("=", LEFT, RIGHT),
+                factory.createOperator("@>", LEFT, RIGHT),
+                factory.createOperator("<@", LEFT, RIGHT),
+                new Expression.Not(factory.createIsDistinct(LEFT, RIGHT)),
+                factory.createArrayComparison("=", LEFT, factory.createArray(List.of(RIGHT)), false),
+                factory.createSimpleCase(LEFT, List.of(RIGHT), List.of(Expressions.TRUE), Expressions.FALSE));
+
+        for (Expression test : tests) {
+            assertThat(evaluate(test, template.formatted("1"), template.formatted("1.0")))
+                    .as("%s", test)
+                    .isEqualTo(true);
+            assertThat(evaluate(test, template.formatted("1"), template.formatted("2")))
+                    .as("%s", test)
+                    .isEqualTo(false);
+        }
+    }
+
+    /** Both releases of a rolling upgrade must compute the same rows of a view. */
     @Test
-    void deepValueCanBeCompared() {
-        Evaluator isEmptyArray = ExpressionCompiler.compile(new Expression.Comparison(
-                ComparisonOperator.EQUAL,
-                new Expression.Column(0, SqlType.JSONB),
-                new Expression.Literal("[]", SqlType.JSONB)));
-        Object[] row = {"[".repeat(1001) + "]".repeat(1001)};
+    void comparisonOfFeatureVersion1KeepsItsLimits() {
+        Expression isEqual = createFactory(1).createOperator("=", LEFT, RIGHT);
 
-        knownBug.expectFailure("invalid input syntax for type json");
-        assertThatCode(() -> isEmptyArray.evaluate(row, EvaluationContext.EMPTY))
-                .doesNotThrowAnyException();
+        assertThatThrownBy(() -> evaluate(isEqual, nestInArrays("1", 1001), "[]"))
+                .hasMessageContaining("invalid input syntax for type json");
+    }
+
+    private static String nestInArrays(String json, int depth) {
+        return "[".repeat(depth) + json + "]".repeat(depth);
+    }
+
+    private static ExpressionFactory createFactory(int featureVersion) {
+        return new ExpressionFactory(EvaluationContext.EMPTY, featureVersion, (_, _) -> {});
+    }
+
+    private static @Nullable Object evaluate(Expression test, String left, String right) {
+        return ExpressionCompiler.compile(test).evaluate(new Object[] {left, right}, EvaluationContext.EMPTY);
     }
 }

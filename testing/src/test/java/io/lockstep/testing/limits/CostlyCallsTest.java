@@ -11,6 +11,8 @@ import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.function.FunctionRegistry;
+import io.lockstep.sql.function.ScalarFunction;
 import io.lockstep.sql.parser.SqlParser;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Plans;
@@ -22,8 +24,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fails for a function or cast that does much more work, or allocates much more memory, than it charges. */
@@ -51,6 +57,37 @@ class CostlyCallsTest {
         assertThat(calls).hasSizeGreaterThan(10_000);
         assertThat(valuesBySql.values()).filteredOn(Optional::isPresent).hasSizeGreaterThan(valuesBySql.size() * 3 / 4);
         assertThat(violations.values()).isEmpty();
+    }
+
+    static Stream<Arguments> listShortCostlyCalls() {
+        String deepestJson = "(repeat('[', 1000) || repeat(']', 1000))::jsonb";
+        return Stream.of(
+                Arguments.of("~*(text,text)", List.of("''", "'\\' || chr(7296)")),
+                Arguments.of("~(text,text)", List.of("''", "repeat('[[:', 320)")),
+                Arguments.of("~(text,text)@2", List.of("''", "repeat('[[.', 300)")),
+                Arguments.of("regexp_match(text,text)@2", List.of("repeat('a', 3000)", "'(a|a.*b)*'")),
+                Arguments.of("power(numeric,numeric)", List.of("1e-2000", "0.5")),
+                Arguments.of("@>(jsonb,jsonb)", List.of(deepestJson, deepestJson)),
+                Arguments.of(
+                        "generate_series(timestamp,timestamp,interval)",
+                        List.of("timestamp '2000-01-01'", "timestamp 'infinity'", "interval '1 month -29 days'")));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listShortCostlyCalls")
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void callWithShortArgumentsStaysWithinTheBudgetOfALoop(String signature, List<String> arguments) {
+        ScalarFunction function = FunctionRegistry.getBySignature(signature);
+        List<Expression> columns = IntStream.range(0, arguments.size())
+                .<Expression>mapToObj(index ->
+                        new Expression.Column(index, function.parameterTypes().get(index)))
+                .toList();
+        CostlyCalls.Call call = new CostlyCalls.Call(
+                function.name(), new Expression.Call(signature, columns, function.resultType()), arguments);
+
+        assertThat(IntStream.range(0, MAX_ATTEMPT_COUNT).allMatch(_ -> exceedsLimits(call)))
+                .isFalse();
+        assertThat(valuesBySql.values()).allMatch(Optional::isPresent);
     }
 
     private boolean exceedsLimits(CostlyCalls.Call call) {

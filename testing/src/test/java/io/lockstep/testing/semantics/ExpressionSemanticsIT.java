@@ -58,6 +58,16 @@ class ExpressionSemanticsIT {
                 "UTC");
     }
 
+    @Test
+    void dividesMatchesAmongGroupsLikePostgres() throws Exception {
+        RandomPatterns patterns = new RandomPatterns(Long.getLong("patterns.seed", 1));
+        compareWithPostgres(
+                Stream.generate(patterns::drawGroupExtraction)
+                        .limit(Integer.getInteger("patterns.count", 10_000))
+                        .toList(),
+                "UTC");
+    }
+
     private static void compareWithPostgres(List<String> expressions, String timeZone) throws Exception {
         List<String> differences = new ArrayList<>();
         int valueCount = 0;

@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Draws uses of regular expressions over a small alphabet. None extracts groups, whose division may differ. */
+/** Draws uses of regular expressions over a small alphabet. */
 final class RandomPatterns {
     private static final ImmutableList<String> CHARACTERS =
             ImmutableList.of("y", "Y", "y", "Y", "k", "K", Character.toString(0x212a), "é", "É", "😀", " ", "1", "\n");
@@ -41,6 +41,9 @@ final class RandomPatterns {
             "regexp_replace('%s', '%s', '<\\&>', 'gi')",
             "regexp_split_to_array('%s', '%s')",
             "substring('%s' FROM '(%s)')");
+    private static final ImmutableList<String> GROUP_TEMPLATES = ImmutableList.of(
+            "regexp_match('%s', '%s')",
+            "regexp_match('%s', '%s', 'i')", "regexp_replace('%s', '%s', '<\\1,\\2>', 'g')");
 
     private final Random random;
 
@@ -51,6 +54,24 @@ final class RandomPatterns {
     String drawExpression() {
         return drawElement(TEMPLATES)
                 .formatted(drawSequence(6, "", () -> drawElement(CHARACTERS)), drawAlternatives(2));
+    }
+
+    /** Draws an extraction whose groups can often divide the text in several ways. */
+    String drawGroupExtraction() {
+        String text = drawSequence(7, "", () -> drawElement(List.of("a", "a", "a", "b", "b", " ", "😀")));
+        return drawElement(GROUP_TEMPLATES).formatted(text, drawSequence(3, "", () -> drawAmbiguousTerm(2)));
+    }
+
+    private String drawAmbiguousTerm(int maxDepth) {
+        String quantifier = drawElement(List.of("", "", "", "", "*", "+", "?", "?", "{2}", "{0,2}", "{1,2}", "{2,}"));
+        if (maxDepth == 0 || random.nextInt(3) >= maxDepth) {
+            return random.nextInt(15) == 0
+                    ? drawElement(ANCHORS)
+                    : drawElement(List.of("a", "a", "b", ".", "[ab]")) + quantifier;
+        }
+        return drawElement(List.of("(", "(", "(?:"))
+                + drawSequence(2, "|", () -> drawSequence(2, "", () -> drawAmbiguousTerm(maxDepth - 1)))
+                + ")" + quantifier;
     }
 
     private String drawAlternatives(int maxDepth) {

@@ -2,6 +2,8 @@ package io.lockstep.testing.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lockstep.testing.KnownBug;
@@ -11,6 +13,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +67,19 @@ class SessionEdgeCaseIT {
         assertThat(result.exitCode()).as("%s", result.output()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a\u200Bb", "a\u0340", "a\u1D43", "\u32FF", "a\u0308", "a\u00A0b"})
+    void unicodePasswordLogsInThroughPgjdbc(String password) throws SQLException {
+        cluster.execute("DROP USER IF EXISTS accented", "CREATE USER accented PASSWORD '" + password + "'");
+        String url = "jdbc:postgresql://127.0.0.1:" + cluster.getSqlPort(0) + "/lockstep";
+
+        assertThatCode(() ->
+                        DriverManager.getConnection(url, "accented", password).close())
+                .doesNotThrowAnyException();
+        assertThatThrownBy(() -> DriverManager.getConnection(url, "accented", password + "c"))
+                .hasMessageContaining("password authentication failed");
+    }
+
     @Test
     void livenessIsReportedBesideIdleHttpConnections() throws IOException {
         int port = cluster.getStatus().get(0).get("http_port").asInt();
@@ -90,7 +106,6 @@ class SessionEdgeCaseIT {
         Commands.Result result = Commands.runLockstep(
                 "verify", "--url", "postgresql://pasted:a%E2%80%8Bb@127.0.0.1:" + cluster.getSqlPort(0) + "/lockstep");
 
-        knownBug.expectFailure("password authentication failed");
         assertThat(result.exitCode()).as("%s", result.output()).isZero();
     }
 

@@ -77,7 +77,8 @@ class SnapshotLifetimeSimulationTest extends ScriptedSimulationBase {
             assertThat(session.awaitResult()).isEmpty();
             assertThat(session.query("SELECT id FROM orders WHERE id = 2")).isEqualTo("2");
             if (isExecuted) {
-                session.sendMessages(new FrontendMessages().addExecute("portal", 0).addSync());
+                session.sendMessages(
+                        new FrontendMessages().addExecute("portal", 0).addSync());
                 assertThat(session.awaitResult()).isEqualTo("ERROR 22012");
             }
             session.execute("COMMIT");
