@@ -13,8 +13,6 @@ import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.UndoRecord;
-import io.lockstep.sql.plan.Plan;
-import io.lockstep.sql.plan.WritePlan;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -88,7 +86,7 @@ public final class ProvisionalChanges {
     }
 
     /** Records a write under the published {@code catalog}, which has passed {@link #checkInEffect}. */
-    public void recordWrite(Catalog catalog, WritePlan write, Supplier<List<Plan.Scan>> sourceScans) {
+    public void recordWrite(Catalog catalog, WriteFootprint write) {
         TableLock held = findLock(catalog);
         Table table = catalog.findTable(write.tableId());
         if (held == null || table == null) {
@@ -96,7 +94,7 @@ public final class ProvisionalChanges {
         }
         UndoRecord undo = requireNonNull(held.undo());
         hasLastingWrites |= !undo.discardsRows(table);
-        moves.recordWrite(catalog, held, table, write, listAssignments(write), sourceScans.get());
+        moves.recordWrite(catalog, held, table, write);
         hasDependentWrites |= undo.restoresConstraints(table);
         if (!hasDependentWrites && removesKeys(table, write)) {
             Set<Integer> parentIds = undo.listRestoredParentIds(catalog);
@@ -117,6 +115,10 @@ public final class ProvisionalChanges {
     /** Returns whether a rollback could discard the only copy of data that the transaction's writes have moved. */
     boolean hasMovedData() {
         return moves.hasMovedData();
+    }
+
+    boolean mayLastWriteMoveData() {
+        return moves.mayLastWriteMoveData();
     }
 
     void recordUseOfOwnWrites() {
@@ -172,19 +174,8 @@ public final class ProvisionalChanges {
         return requireNonNull(lock).ownerId();
     }
 
-    private static boolean removesKeys(Table table, WritePlan write) {
-        return write instanceof WritePlan.Delete
-                || listAssignments(write).stream()
-                        .anyMatch(assignment -> table.primaryKey().contains(assignment.column()));
-    }
-
-    private static List<WritePlan.Assignment> listAssignments(WritePlan write) {
-        return switch (write) {
-            case WritePlan.Update update -> update.assignments();
-            case WritePlan.Insert insert
-            when insert.onConflict() != null -> insert.onConflict().assignments();
-            default -> List.of();
-        };
+    private static boolean removesKeys(Table table, WriteFootprint write) {
+        return write.deletesRows() || write.assignedColumns().stream().anyMatch(table.primaryKey()::contains);
     }
 
     private @Nullable TableLock findLock(Catalog catalog) {

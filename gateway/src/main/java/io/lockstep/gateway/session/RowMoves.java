@@ -2,66 +2,48 @@ package io.lockstep.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.UndoRecord;
-import io.lockstep.sql.plan.Plan;
-import io.lockstep.sql.plan.WritePlan;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 
-/** Detects writes that copy data into a table or column that a rollback discards, and remove it from one that it keeps. */
+/** Detects writes that copy data into a table or column that a rollback discards, and then remove it from one that it keeps. */
 final class RowMoves {
-    private final Set<Integer> copiedTableIds = new HashSet<>();
-    private final Set<Integer> reducedTableIds = new HashSet<>();
-    private boolean hasCopiedView;
+    private final RowCopies copies = new RowCopies();
+    private boolean hasMovedData;
+    private boolean mayLastWriteMoveData;
 
-    /** Records a write to {@code table} that reads {@code scans}, by the transaction that holds {@code lock}. */
-    void recordWrite(
-            Catalog catalog,
-            TableLock lock,
-            Table table,
-            WritePlan write,
-            List<WritePlan.Assignment> assignments,
-            List<Plan.Scan> scans) {
+    /** Records a write to {@code table} by the transaction that holds {@code lock}. */
+    void recordWrite(Catalog catalog, TableLock lock, Table table, WriteFootprint write) {
         UndoRecord undo = requireNonNull(lock.undo());
         if (undo.discardsRows(table)) {
-            recordCopy(scans);
+            copies.addWrite(write, _ -> true);
+            mayLastWriteMoveData = false;
             return;
         }
-        List<TableColumn> keptColumns = undo.changedIds().contains(table.id()) && !assignments.isEmpty()
+        List<TableColumn> keptColumns = undo.changedIds().contains(table.id()) && !write.deletesRows()
                 ? catalog.revertProvisional(List.of(lock)).getTable(table.id()).columns()
                 : table.columns();
-        Predicate<WritePlan.Assignment> isKept = assignment -> assignment.column() < keptColumns.size()
-                && !keptColumns.get(assignment.column()).isDropped();
-        if (!assignments.stream().allMatch(isKept)) {
-            copiedTableIds.add(table.id());
-            recordCopy(scans);
+        Predicate<Integer> isKept =
+                column -> column < keptColumns.size() && !keptColumns.get(column).isDropped();
+        List<Integer> writtenColumns = write.insertsRows() ? table.getVisibleColumns() : write.assignedColumns();
+        if (!writtenColumns.stream().allMatch(isKept)) {
+            copies.addWrite(write, isKept.negate());
         }
-        if (write instanceof WritePlan.Delete) {
-            // A deletion can cascade.
-            ShardPlan.listRelatedTables(catalog, table.id()).forEach(related -> reducedTableIds.add(related.id()));
-        } else if (assignments.stream().anyMatch(isKept)) {
-            reducedTableIds.add(table.id());
-        }
+        List<Integer> overwrittenColumns =
+                write.assignedColumns().stream().filter(isKept).toList();
+        hasMovedData |= copies.isOriginalRemoved(write, overwrittenColumns);
+        mayLastWriteMoveData = copies.isOriginalPossiblyRemoved(write, overwrittenColumns);
     }
 
     boolean hasMovedData() {
-        return hasCopiedView ? !reducedTableIds.isEmpty() : !Collections.disjoint(copiedTableIds, reducedTableIds);
+        return hasMovedData;
     }
 
-    private void recordCopy(List<Plan.Scan> scans) {
-        for (Plan.Scan scan : scans) {
-            hasCopiedView |= scan instanceof Plan.ViewScan;
-            if (scan instanceof Plan.TableScan source) {
-                copiedTableIds.add(source.table().id());
-            }
-        }
+    boolean mayLastWriteMoveData() {
+        return mayLastWriteMoveData;
     }
 }

@@ -58,7 +58,8 @@ public final class SchemaChanges {
         }
         return SchemaPublisher.checkRows(listValidations(), true)
                 .thenCompose(_ -> session.coordinator().commitWritesEarly())
-                .thenCompose(_ -> publishProvisionally());
+                // The commit includes the changes if the transaction has moved data.
+                .thenCompose(_ -> hasUnpublishedChanges() ? publishProvisionally() : LoopFuture.DONE);
     }
 
     /**

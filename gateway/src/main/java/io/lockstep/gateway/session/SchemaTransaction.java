@@ -151,8 +151,20 @@ public final class SchemaTransaction implements SchemaParticipant {
     }
 
     @Override
+    public boolean mayLastWriteMoveData() {
+        return provisionalChanges.mayLastWriteMoveData();
+    }
+
+    @Override
+    public boolean changesUsers() {
+        return !userChanges.isEmpty();
+    }
+
+    @Override
     public boolean discardsData() {
-        return provisionalChanges.discardsData();
+        return provisionalChanges.discardsData()
+                || (hasUnpublishedChanges()
+                        && CatalogUndo.discardsData(getChanges().getBaseCatalog(), getChanges().getLocalCatalog()));
     }
 
     @Override
@@ -181,10 +193,10 @@ public final class SchemaTransaction implements SchemaParticipant {
         boolean precedesRows = !provisionalChanges.isActive() && pending.precedesRowChanges();
         return publishRemainingChanges(pending).thenCompose(_ -> {
             // Otherwise the rows go first, so that a node failure discards old rows only if their replacements have
-            // committed.
+            // committed. The originals of moved rows remain until then, but a reversal would discard their copies.
             commitsBeforeRows = rows.hasWrites()
                     && !canCommitInShard()
-                    && (precedesRows || provisionalChanges.hasDependentWrites() || !provisionalChanges.dependsOnRows());
+                    && (precedesRows || hasMovedData() || provisionalChanges.hasDependentWrites() || !provisionalChanges.dependsOnRows());
             return commitsBeforeRows ? pinUsedTables() : LoopFuture.DONE;
         });
     }

@@ -35,8 +35,10 @@ public final class Transaction implements TransactionContext {
     private final Session session;
     private final TransactionIsolation isolation;
     private final SavepointMemory savepointMemory;
+    private final RowCopies copies = new RowCopies();
     private Consumer<Boolean> finishListener = _ -> {};
     private boolean isContinuedByQuery;
+    private boolean mayLastWriteRemoveOriginals;
 
     Transaction(Session session) {
         this.session = session;
@@ -98,6 +100,20 @@ public final class Transaction implements TransactionContext {
         }
         isolation.checkLockAllowed();
         rows.enqueue(shardKey, call);
+    }
+
+    /** Must precede each execution of {@code write}. */
+    public void recordWrite(WriteFootprint write) {
+        mayLastWriteRemoveOriginals = copies.isOriginalPossiblyRemoved(write, write.assignedColumns());
+        // A copy within one row shares its shard key value, and so its commit, with the removal of the original.
+        if (!write.copiesWithinRow()) {
+            copies.addWrite(write, _ -> false);
+        }
+    }
+
+    /** Returns whether the last write may delete or overwrite what the earlier ones have copied. */
+    public boolean mayLastWriteRemoveOriginals() {
+        return mayLastWriteRemoveOriginals;
     }
 
     /** Returns the form of {@code error} that tells the client what became of this transaction. */
@@ -216,6 +232,7 @@ public final class Transaction implements TransactionContext {
         finishListener.accept(isCommitted);
         session.parameters().finishTransaction(isCommitted);
         isolation.reset();
+        copies.clear();
         isContinuedByQuery = false;
         LoopFuture<Void> release = session.schema().finishTransaction();
         return release.isDone()

@@ -177,7 +177,7 @@ final class CompiledStatement {
     }
 
     /** Returns the scans of a query, or of a write's source and subqueries. */
-    List<Plan.Scan> listSourceScans() {
+    private List<Plan.Scan> listSourceScans() {
         return Plans.getScans(listAccessPlans(catalog).getLast());
     }
 

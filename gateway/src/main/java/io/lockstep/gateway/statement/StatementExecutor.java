@@ -29,7 +29,6 @@ import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SessionCommand;
-import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.ValueCosts;
 import java.util.Iterator;
@@ -279,11 +278,10 @@ public final class StatementExecutor {
             return null;
         }
         session.schema().provisionalChanges().checkInEffect(statement.catalog());
-        WritePlan write = statement.findWritePlan();
-        if (write != null) {
+        if (statement.findWritePlan() != null) {
             session.schema()
                     .provisionalChanges()
-                    .recordWrite(transaction.getPublishedCatalog(), write, statement::listSourceScans);
+                    .recordWrite(transaction.getPublishedCatalog(), statement.getWrite().getFootprint());
         }
         return session.schema().tableLocks().findConflict(statement.catalog(), statement::conflictsWith);
     }

@@ -29,6 +29,11 @@ public interface SchemaParticipant extends Participant {
     /** Returns whether an abort would discard the only copy of data whose original the transaction's writes remove. */
     boolean hasMovedData();
 
+    /** Like {@link #hasMovedData}, for the last write alone, and also if the client may have made the copy. */
+    boolean mayLastWriteMoveData();
+
+    boolean changesUsers();
+
     /** Returns whether an abort would restore dropped or truncated rows or columns. */
     boolean discardsData();
 }

@@ -41,6 +41,9 @@ public final class TransactionCoordinator {
     /** Whether those writes depend on the provisional schema changes. */
     private boolean areRowsBeforeDdlDependent;
 
+    /** Whether those writes have moved data into a table or column that a rollback discards. */
+    private boolean haveRowsBeforeDdlMovedData;
+
     /** Those writes, from the use of another shard key value until they have committed. */
     private @Nullable RowParticipant detachedRows;
 
@@ -121,7 +124,7 @@ public final class TransactionCoordinator {
      */
     public LoopFuture<Void> commitWritesEarly() {
         return detachedRows == null
-                ? commitEarly(schema.mustCommitWithRows())
+                ? commitEarly(schema.mustCommitWithRows(), schema.hasMovedData())
                 : rows.flush().thenCompose(_ -> commitWritesEarly());
     }
 
@@ -147,6 +150,7 @@ public final class TransactionCoordinator {
         if (!isInBlock() && rows.isActive()) {
             hasRowsBeforeDdl = true;
             areRowsBeforeDdlDependent = schema.mustCommitWithRows();
+            haveRowsBeforeDdlMovedData = schema.hasMovedData();
             rows.allowDetaching();
         }
     }
@@ -175,17 +179,32 @@ public final class TransactionCoordinator {
         }
     }
 
+    /** Returns whether the running write may move data, but the DDL that holds the copy cannot commit ahead of it. */
+    public boolean isLastWriteUncommittable() {
+        return schema.mayLastWriteMoveData() && !canCommitMovedData();
+    }
+
+    /** An early commit of the DDL must not take away what a rollback has to restore, or the locks of a block. */
+    private boolean canCommitMovedData() {
+        return !schema.discardsData() && !(isInBlock() && (schema.changesUsers() || rows.hasKeyWithoutWrites()));
+    }
+
     /**
      * Precedes batches that commit outside this transaction. Its own writes stay uncommitted, unless the batches need its
-     * DDL committed, they belong to an earlier part of a script, or outside a block they may be parents of the batches.
+     * DDL committed, they belong to an earlier part of a script, they may be the only copy of what the batches remove, or outside
+     * a block they may be parents of the batches.
      *
      * @param parentTableIds the tables that the batches reference under other shard key values
+     * @param mayRemoveOriginals whether the batches may delete or overwrite what the transaction's writes have copied
      */
-    public LoopFuture<Void> prepareBulkWrite(Set<Integer> parentTableIds) {
+    public LoopFuture<Void> prepareBulkWrite(Set<Integer> parentTableIds, boolean mayRemoveOriginals) {
+        if (schema.mayLastWriteMoveData()) {
+            return rows.flush().thenCompose(_ -> commitEarly(schema.mustCommitWithRows(), /* movesData= */ true));
+        }
         boolean mayHaveWrittenParents = rows.hasWrites()
                 && parentTableIds.stream().anyMatch(id -> rows.getUsedTableIds().contains(id.intValue()));
         if (schema.mustCommitWithRows()
-                || schema.hasMovedData()
+                || (mayRemoveOriginals && rows.hasWrites())
                 || rows.isDetachable()
                 || (mayHaveWrittenParents && !isInBlock())) {
             return commitWritesEarly();
@@ -281,13 +300,10 @@ public final class TransactionCoordinator {
         });
     }
 
-    /** {@code isDependent} means that the writes must not outlast a rollback of the schema changes. */
-    private LoopFuture<Void> commitEarly(boolean isDependent) {
-        if (isDependent || schema.hasMovedData()) {
-            // Moved data outweighs the undo of the DDL, but a block must not silently lose its locks.
-            boolean canCommitSchema = schema.hasMovedData()
-                    ? !isInBlock() || !rows.hasKeyWithoutWrites()
-                    : !isInBlock() && !schema.discardsData();
+    /** {@code isDependent} and {@code movesData} each mean that the writes must not outlast a rollback of the schema changes. */
+    private LoopFuture<Void> commitEarly(boolean isDependent, boolean movesData) {
+        if (isDependent || movesData) {
+            boolean canCommitSchema = movesData ? canCommitMovedData() : !isInBlock() && !schema.discardsData();
             if (!canCommitSchema) {
                 throw new SqlException(
                                 SqlState.ACTIVE_SQL_TRANSACTION,
@@ -308,7 +324,7 @@ public final class TransactionCoordinator {
     private LoopFuture<Void> commitDetachedRows() {
         RowParticipant successor = rows;
         rows = requireNonNull(detachedRows);
-        return Futures.call(() -> commitEarly(areRowsBeforeDdlDependent)).whenComplete((_, failure) -> {
+        return Futures.call(() -> commitEarly(areRowsBeforeDdlDependent, haveRowsBeforeDdlMovedData)).whenComplete((_, failure) -> {
             rows = successor;
             detachedRows = failure == null ? null : detachedRows;
         });

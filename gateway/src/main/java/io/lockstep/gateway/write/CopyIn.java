@@ -51,6 +51,7 @@ public final class CopyIn implements CopyInHandler {
                 tableName,
                 command.columns(),
                 session.settings().timeZone());
+        session.transaction().recordWrite(insert.getFootprint());
         CopyIn copy =
                 new CopyIn(session, decoder, new RowStreamWriter(session, insert, new Object[0], new byte[0], null));
         session.cancellation().throwIfCancelled();

@@ -1,5 +1,6 @@
 package io.lockstep.gateway.write;
 
+import io.lockstep.gateway.session.WriteFootprint;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -49,6 +50,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
     private final Command.Write command;
     private final Function<Catalog, Command.Write> rebinder;
     private final Table table;
+    private final WriteFootprint footprint;
     private final ShardPlan shardPlan;
     private final UsedParameters usedParameters;
     /** The plan as shards run it: without the parameters that only the source reads. */
@@ -75,6 +77,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
         this.command = command;
         this.rebinder = rebinder;
         table = catalog.getTable(command.plan().tableId());
+        footprint = WriteFootprint.create(catalog, command);
         usedParameters =
                 UsedParameters.findUsedParameters(command.plan(), command.source() == null ? 0 : parameterCount);
         plan = usedParameters.renumberParameters(command.plan());
@@ -110,6 +113,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
     /** Queues the statement in the session's transaction. */
     public LoopFuture<WriteOutcome> execute(Session session, PackedParameters parameters) {
         session.transaction().isolation().recordWrite();
+        session.transaction().recordWrite(footprint);
         if (source == null && computedParameters == null) {
             return enqueueWrite(session, parameters.toByteArray());
         }
@@ -200,6 +204,10 @@ public final class PreparedWrite implements ShardCall.Replanner {
                 .filter(key -> !key.isLocal(table))
                 .map(ForeignKey::parentTableId)
                 .collect(Collectors.toSet());
+    }
+
+    public WriteFootprint getFootprint() {
+        return footprint;
     }
 
     int tableId() {

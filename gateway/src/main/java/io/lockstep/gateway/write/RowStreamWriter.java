@@ -1,5 +1,6 @@
 package io.lockstep.gateway.write;
 
+import io.lockstep.sql.SqlState;
 import com.google.common.collect.ContiguousSet;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.RowSources;
@@ -63,6 +64,7 @@ final class RowStreamWriter {
     private final byte[] parameters;
     private final @Nullable LockingWrite locking;
     private final SourceRow row;
+    private final boolean isUncommittableMove;
     private final boolean allowsBulk;
     private final int maxBufferedRows;
     private final List<BufferedRow> buffer = new ArrayList<>();
@@ -98,7 +100,8 @@ final class RowStreamWriter {
         this.upsertKeys = session.settings().isPerKey() ? write.createUpsertKeys() : null;
         this.row = new SourceRow(session, write, statementParameters, parameters, upsertKeys);
         this.keepsKeysWhole = write.hasDependentRows() || (upsertKeys != null && !upsertKeys.isDuplicateAlwaysError());
-        this.allowsBulk = session.settings().isPerKey() && !write.returnsRows();
+        this.isUncommittableMove = session.settings().isPerKey() && session.coordinator().isLastWriteUncommittable();
+        this.allowsBulk = session.settings().isPerKey() && !write.returnsRows() && !isUncommittableMove;
         TuningConfig tuning = session.lane().resources().tuning();
         this.maxBufferedRows = allowsBulk && !session.coordinator().isInBlock()
                 ? tuning.autocommitBufferRows()
@@ -149,6 +152,10 @@ final class RowStreamWriter {
     /** Waits for the batches in flight, then fails with {@code failure} and the number of committed rows. */
     <T> LoopFuture<T> abort(Throwable failure) {
         memory.release();
+        if (isUncommittableMove && Futures.hasSqlState(failure, SqlState.PROGRAM_LIMIT_EXCEEDED)) {
+            return LoopFuture.failedFuture(new SqlException(Futures.toSqlError(failure)
+                    .withHint("Run COMMIT before this statement. It cannot commit in batches while a rollback could discard a copy of its rows.")));
+        }
         return bulkWriter == null ? LoopFuture.failedFuture(failure) : bulkWriter.abort(Futures.toSqlError(failure));
     }
 
@@ -242,7 +249,7 @@ final class RowStreamWriter {
                 : new BulkWriter(session, write, parameters, groupedBytes, groupedBytes);
         bulkWriter = bulk;
         return session.coordinator()
-                .prepareBulkWrite(write.listRemoteParentIds())
+                .prepareBulkWrite(write.listRemoteParentIds(), session.transaction().mayLastWriteRemoveOriginals())
                 .thenRun(() -> writtenKeys = session.coordinator().rows().findWrittenKeys())
                 .thenCompose(_ -> session.token().awaitCoverage(false))
                 .thenCompose(_ -> Futures.forEach(

@@ -102,7 +102,6 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            TRUNCATE archive; INSERT INTO archive TABLE stock; DELETE FROM stock                       | sum(n) FROM archive
             CREATE TABLE copies (id int PRIMARY KEY, n int); INSERT INTO copies TABLE stock; DELETE FROM stock | sum(n) FROM copies
             ALTER TABLE stock ADD m int; UPDATE stock SET m = n, n = NULL                              | sum(m) FROM stock
             """)

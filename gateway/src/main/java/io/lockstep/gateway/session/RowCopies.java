@@ -1,0 +1,48 @@
+package io.lockstep.gateway.session;
+
+import java.util.function.Predicate;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The originals of the data that some writes have copied. If a rollback discards the copies, their removal must not commit alone. */
+final class RowCopies {
+    private final Map<Integer, BitSet> columnsByTableId = new HashMap<>();
+    private boolean hasInsertedRows;
+
+    /** {@code isCopyColumn} selects the assigned columns whose new values a rollback discards. */
+    void addWrite(WriteFootprint write, Predicate<Integer> isCopyColumn) {
+        hasInsertedRows |= write.insertsRows();
+        write.copiedColumns().forEach(this::addColumns);
+        for (int index = 0; index < write.assignedColumns().size(); index++) {
+            if (isCopyColumn.test(write.assignedColumns().get(index))) {
+                addColumns(write.tableId(), write.assignmentInputs().get(index));
+            }
+        }
+    }
+
+    private void addColumns(int tableId, BitSet columns) {
+        columnsByTableId.computeIfAbsent(tableId, _ -> new BitSet()).or(columns);
+    }
+
+    /** Returns whether {@code write} deletes an original, or overwrites one in {@code assignedColumns} of its table. */
+    boolean isOriginalRemoved(WriteFootprint write, List<Integer> assignedColumns) {
+        if (columnsByTableId.isEmpty()) {
+            return false;
+        }
+        BitSet copiedColumns = columnsByTableId.get(write.tableId());
+        return write.deletedTableIds().stream().anyMatch(columnsByTableId::containsKey)
+                || (copiedColumns != null && assignedColumns.stream().anyMatch(copiedColumns::get));
+    }
+
+    /** Like {@link #isOriginalRemoved}, but assumes that the client may have copied what a DELETE removes. */
+    boolean isOriginalPossiblyRemoved(WriteFootprint write, List<Integer> assignedColumns) {
+        return (hasInsertedRows && write.deletesRows()) || isOriginalRemoved(write, assignedColumns);
+    }
+
+    void clear() {
+        columnsByTableId.clear();
+        hasInsertedRows = false;
+    }
+}

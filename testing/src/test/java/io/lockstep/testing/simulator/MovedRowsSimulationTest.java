@@ -1,0 +1,115 @@
+package io.lockstep.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A failed {@code per_key} transaction keeps one copy of the data that it has moved, and restores what it has dropped. */
+class MovedRowsSimulationTest extends ScriptedSimulationBase {
+    private ScriptedSession session;
+
+    @BeforeEach
+    void createTables() {
+        session = startClusterWithGateway();
+        session.execute(
+                "SET lockstep.atomicity = 'per_key'",
+                "CREATE TABLE stock (id int PRIMARY KEY, n int, note text)",
+                "CREATE TABLE archive (id int PRIMARY KEY, n int NOT NULL)",
+                "INSERT INTO stock SELECT g, 1, 'old' FROM generate_series(1, 5000) g",
+                "INSERT INTO archive VALUES (0, 0)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "DELETE FROM stock WHERE id = 3",
+        "INSERT INTO archive SELECT id, n FROM stock WHERE id = 3; DELETE FROM stock WHERE id = 3"})
+    void failedRefillRestoresTheOldRowsDespiteASmallDeletion(String deletion) {
+        session.execute("UPDATE stock SET n = NULL WHERE id = 4999");
+
+        assertThat(session.query("TRUNCATE archive; " + deletion + "; INSERT INTO archive SELECT id, n FROM stock"))
+                .isEqualTo("ERROR 23502");
+
+        assertThat(session.execute("TABLE archive")).isEqualTo("0,0");
+        assertThat(session.execute("SELECT count(*) FROM stock")).isEqualTo("5000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "DROP TABLE archive; ALTER TABLE stock ADD m int; UPDATE stock SET m = n, note = 'new'",
+        "DROP TABLE archive; ALTER TABLE stock ADD m int; UPDATE stock SET m = n, n = NULL",
+        "ALTER TABLE stock ADD m int; UPDATE stock SET m = n; DROP TABLE archive; UPDATE stock SET n = NULL",
+        "TRUNCATE archive; INSERT INTO archive SELECT id, n FROM stock; DELETE FROM stock",
+        "TRUNCATE archive; INSERT INTO archive VALUES (-1, 5000); DELETE FROM stock",
+        "CREATE USER clerk PASSWORD 'secret'; ALTER TABLE stock ADD m int; UPDATE stock SET m = n, n = NULL"})
+    void rollbackUndoesDropsAndUsersBesideAMove(String migration) {
+        session.execute("BEGIN; " + migration, "ROLLBACK");
+
+        assertThat(session.execute("TABLE archive")).isEqualTo("0,0");
+        assertThat(session.execute("SELECT sum(n) FROM stock")).isEqualTo("5000");
+        assertThat(session.query("DROP USER clerk")).isEqualTo("ERROR 42704");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO archive SELECT -1 - id % 10, sum(n) FROM stock GROUP BY 1; DELETE FROM stock         | sum(n) FROM archive
+            INSERT INTO archive VALUES (-1, 5000); DELETE FROM stock                                         | sum(n) FROM archive
+            UPDATE archive SET n = (SELECT sum(n) FROM stock) WHERE id = 0; UPDATE stock SET n = 0           | sum(n) FROM archive
+            ALTER TABLE archive ADD note text; INSERT INTO archive TABLE stock; DELETE FROM stock            | count(note) FROM archive
+            CREATE TABLE totals (n int PRIMARY KEY); INSERT INTO totals VALUES (5000); DELETE FROM stock     | n FROM totals
+            """)
+    void rollbackKeepsTheCopyOfWhatABulkWriteRemoved(String move, String total) {
+        session.execute("BEGIN; " + move, "ROLLBACK");
+
+        assertThat(session.execute("SELECT " + total)).isEqualTo("5000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UPDATE stock SET note = 'new'", "INSERT INTO stock SELECT -id FROM stock"})
+    void bulkWriteThatRemovesNoOriginalLeavesTheCopyUncommitted(String bulkWrite) {
+        session.execute("BEGIN; INSERT INTO archive SELECT -9000, sum(n) FROM stock; " + bulkWrite, "ROLLBACK");
+
+        assertThat(session.execute("TABLE archive")).isEqualTo("0,0");
+    }
+
+    @Test
+    void moveBeyondTheLimitOfATransactionIsRefusedAfterATruncate() {
+        session.execute("INSERT INTO stock SELECT g, 1 FROM generate_series(5001, 10001) g");
+
+        assertThat(session.query("TRUNCATE archive; INSERT INTO archive SELECT id, n FROM stock; DELETE FROM stock"))
+                .isEqualTo("ERROR 54000");
+
+        assertThat(session.execute("TABLE archive")).isEqualTo("0,0");
+        assertThat(session.execute("SELECT count(*) FROM stock")).isEqualTo("10001");
+    }
+
+    @Test
+    void blockUsesANewColumnAfterAMove() {
+        session.execute("""
+                BEGIN; CREATE TABLE copies (id int PRIMARY KEY); INSERT INTO copies SELECT id FROM stock WHERE id = 1;
+                DELETE FROM stock WHERE id = 1; ALTER TABLE stock ADD m int; UPDATE stock SET m = 2 WHERE id = 2; COMMIT""");
+
+        assertThat(session.execute("SELECT sum(m), count(*), (TABLE copies) FROM stock")).isEqualTo("2,4999,1");
+    }
+
+    @Test
+    void crashDuringCommitKeepsOneCopyOfEachMovedRow() {
+        ScriptedSession reader = openSession(0);
+        session.execute("BEGIN; TRUNCATE archive; INSERT INTO archive SELECT id, n FROM stock WHERE id <= 3000;"
+                + " DELETE FROM stock WHERE id <= 3000");
+        delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(50));
+        session.sendQuery("COMMIT");
+        while (reader.queryInt("SELECT count(*) FROM stock WHERE id IN (1, 2, 3)") == 3 && !session.hasResponse()) {
+            simulation.runFor(Duration.ofMillis(1));
+        }
+        crashGateway();
+
+        assertThat(reader.queryInt("SELECT count(*) FROM stock")).isBetween(2001, 4999);
+        assertThat(reader.execute("SELECT (SELECT sum(n) FROM stock) + (SELECT sum(n) FROM archive)"))
+                .isEqualTo("5000");
+    }
+}
