@@ -22,12 +22,15 @@ overlapped, any early commit included all DDL. An independent model tester of th
 | An `INSERT` into a new column, or a copy through the client, was rolled back | Neither counted as a copy |
 | A node died during `COMMIT` of `TRUNCATE archive; INSERT ...; DELETE ...`, and the committed values were in neither table | The rows committed before the DDL, which was then reverted |
 
+A block that moved data, altered the same table again and then used it also committed all its DDL, and then failed with an internal error.
+
 ## Fix
 
 `WriteFootprint` has the columns that a write reads and removes, and `RowCopies` compares a removal with the copies before it. A bulk `DELETE` is
 assumed to remove what any earlier `INSERT` wrote. Only the commit of the removal itself needs the copy committed. If that would include a drop, a
 `TRUNCATE` or a block's change of users, the statement stays in the transaction, so a rollback undoes everything. At the final commit, DDL that
-holds moved data goes first: an interrupted move then leaves each row in one of the two tables.
+holds moved data goes first: an interrupted move then leaves each row in one of the two tables. Under `per_key`, later DDL no longer makes such
+writes commit in a block, or in a script after a drop; they adopt the new schema.
 
 Keeping every such removal in the transaction was rejected, because a roll-up job may delete more than 10,000 values.
 

@@ -1,10 +1,10 @@
 package io.lockstep.gateway.session;
 
-import java.util.function.Predicate;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** The originals of the data that some writes have copied. If a rollback discards the copies, their removal must not commit alone. */
 final class RowCopies {

@@ -27,8 +27,8 @@ final class RowMoves {
         List<TableColumn> keptColumns = undo.changedIds().contains(table.id()) && !write.deletesRows()
                 ? catalog.revertProvisional(List.of(lock)).getTable(table.id()).columns()
                 : table.columns();
-        Predicate<Integer> isKept =
-                column -> column < keptColumns.size() && !keptColumns.get(column).isDropped();
+        Predicate<Integer> isKept = column ->
+                column < keptColumns.size() && !keptColumns.get(column).isDropped();
         List<Integer> writtenColumns = write.insertsRows() ? table.getVisibleColumns() : write.assignedColumns();
         if (!writtenColumns.stream().allMatch(isKept)) {
             copies.addWrite(write, isKept.negate());

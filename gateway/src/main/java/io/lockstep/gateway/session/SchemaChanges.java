@@ -44,7 +44,7 @@ public final class SchemaChanges {
         followsRowChanges = !session.coordinator().rows().getLockedKeys().isEmpty();
     }
 
-    /** Publishes the changes so far, ahead of COMMIT. */
+    /** Publishes the changes so far, ahead of COMMIT. Requires a flush of the transaction's writes. */
     public LoopFuture<Void> publishEarly() {
         if (!changesUsedTable()) {
             return publishProvisionally();
@@ -56,10 +56,13 @@ public final class SchemaChanges {
                     .withHint(
                             "Move the schema changes before the first write, or SET lockstep.atomicity = 'per_key' to commit the earlier writes.");
         }
+        if (provisionalChanges.hasMovedData()) {
+            // These writes could commit only together with all changes, so they stay open and adopt the schema.
+            return publishProvisionally();
+        }
         return SchemaPublisher.checkRows(listValidations(), true)
                 .thenCompose(_ -> session.coordinator().commitWritesEarly())
-                // The commit includes the changes if the transaction has moved data.
-                .thenCompose(_ -> hasUnpublishedChanges() ? publishProvisionally() : LoopFuture.DONE);
+                .thenCompose(_ -> publishProvisionally());
     }
 
     /**

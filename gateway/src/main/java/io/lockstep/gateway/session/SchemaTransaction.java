@@ -164,7 +164,8 @@ public final class SchemaTransaction implements SchemaParticipant {
     public boolean discardsData() {
         return provisionalChanges.discardsData()
                 || (hasUnpublishedChanges()
-                        && CatalogUndo.discardsData(getChanges().getBaseCatalog(), getChanges().getLocalCatalog()));
+                        && CatalogUndo.discardsData(
+                                getChanges().getBaseCatalog(), getChanges().getLocalCatalog()));
     }
 
     @Override
@@ -196,7 +197,10 @@ public final class SchemaTransaction implements SchemaParticipant {
             // committed. The originals of moved rows remain until then, but a reversal would discard their copies.
             commitsBeforeRows = rows.hasWrites()
                     && !canCommitInShard()
-                    && (precedesRows || hasMovedData() || provisionalChanges.hasDependentWrites() || !provisionalChanges.dependsOnRows());
+                    && (precedesRows
+                            || hasMovedData()
+                            || provisionalChanges.hasDependentWrites()
+                            || !provisionalChanges.dependsOnRows());
             return commitsBeforeRows ? pinUsedTables() : LoopFuture.DONE;
         });
     }

@@ -56,7 +56,9 @@ public record WriteFootprint(
                         && Plans.getScans(reads).size() <= 1
                         && !Plans.containsExpression(reads, Expression.Subquery.class::isInstance),
                 assignments.stream().map(WritePlan.Assignment::column).toList(),
-                assignments.stream().map(assignment -> Expressions.getReferencedColumns(assignment.value())).toList(),
+                assignments.stream()
+                        .map(assignment -> Expressions.getReferencedColumns(assignment.value()))
+                        .toList(),
                 List.of());
     }
 

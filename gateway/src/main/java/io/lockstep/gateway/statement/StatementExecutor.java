@@ -220,7 +220,9 @@ public final class StatementExecutor {
                 ? portal.statement()
                         .recompile(session, published)
                         .thenCompose(rebound -> runWithRetry(rebound, portal, rowLimit))
-                : changes.publishEarly().thenCompose(_ -> bindToCatalog(portal, rowLimit));
+                : flushWrites()
+                        .thenCompose(_ -> changes.publishEarly())
+                        .thenCompose(_ -> bindToCatalog(portal, rowLimit));
     }
 
     /** Commits what {@code statement} cannot share a transaction with, after DDL outside a block. Returns null if there is nothing. */
@@ -236,6 +238,7 @@ public final class StatementExecutor {
         boolean needsCommittedRows = command instanceof SessionCommand.Begin
                 ? coordinator.rows().isDetachable()
                 : coordinator.hasRowsBeforeDdl()
+                        && !coordinator.hasUncommittableMove()
                         && statement.accessesRows()
                         && ((statement.readsViews() && coordinator.hasUsedSeveralKeys())
                                 || (session.settings().isPerKey() && statement.findWritePlan() != null));
@@ -281,7 +284,9 @@ public final class StatementExecutor {
         if (statement.findWritePlan() != null) {
             session.schema()
                     .provisionalChanges()
-                    .recordWrite(transaction.getPublishedCatalog(), statement.getWrite().getFootprint());
+                    .recordWrite(
+                            transaction.getPublishedCatalog(),
+                            statement.getWrite().getFootprint());
         }
         return session.schema().tableLocks().findConflict(statement.catalog(), statement::conflictsWith);
     }

@@ -151,7 +151,9 @@ public final class TransactionCoordinator {
             hasRowsBeforeDdl = true;
             areRowsBeforeDdlDependent = schema.mustCommitWithRows();
             haveRowsBeforeDdlMovedData = schema.hasMovedData();
-            rows.allowDetaching();
+            if (!context.isPerKey() || !hasUncommittableMove()) {
+                rows.allowDetaching();
+            }
         }
     }
 
@@ -182,6 +184,11 @@ public final class TransactionCoordinator {
     /** Returns whether the running write may move data, but the DDL that holds the copy cannot commit ahead of it. */
     public boolean isLastWriteUncommittable() {
         return schema.mayLastWriteMoveData() && !canCommitMovedData();
+    }
+
+    /** Returns whether the writes have moved data, and so must stay uncommitted like the DDL that holds the copy. */
+    public boolean hasUncommittableMove() {
+        return schema.hasMovedData() && !canCommitMovedData();
     }
 
     /** An early commit of the DDL must not take away what a rollback has to restore, or the locks of a block. */
@@ -324,10 +331,11 @@ public final class TransactionCoordinator {
     private LoopFuture<Void> commitDetachedRows() {
         RowParticipant successor = rows;
         rows = requireNonNull(detachedRows);
-        return Futures.call(() -> commitEarly(areRowsBeforeDdlDependent, haveRowsBeforeDdlMovedData)).whenComplete((_, failure) -> {
-            rows = successor;
-            detachedRows = failure == null ? null : detachedRows;
-        });
+        return Futures.call(() -> commitEarly(areRowsBeforeDdlDependent, haveRowsBeforeDdlMovedData))
+                .whenComplete((_, failure) -> {
+                    rows = successor;
+                    detachedRows = failure == null ? null : detachedRows;
+                });
     }
 
     /** Runs the statements and publishes the schema changes, all of which a rollback can undo, and then commits both. */

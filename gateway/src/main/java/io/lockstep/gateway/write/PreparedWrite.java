@@ -1,6 +1,5 @@
 package io.lockstep.gateway.write;
 
-import io.lockstep.gateway.session.WriteFootprint;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -8,6 +7,7 @@ import com.google.common.primitives.Bytes;
 import io.lockstep.gateway.query.PreparedQuery;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
+import io.lockstep.gateway.session.WriteFootprint;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.gateway.transaction.WriteOutcome;
 import io.lockstep.pgwire.PackedParameters;

@@ -1,6 +1,5 @@
 package io.lockstep.gateway.write;
 
-import io.lockstep.sql.SqlState;
 import com.google.common.collect.ContiguousSet;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.RowSources;
@@ -14,6 +13,7 @@ import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.packed.MeteredRows;
@@ -100,7 +100,8 @@ final class RowStreamWriter {
         this.upsertKeys = session.settings().isPerKey() ? write.createUpsertKeys() : null;
         this.row = new SourceRow(session, write, statementParameters, parameters, upsertKeys);
         this.keepsKeysWhole = write.hasDependentRows() || (upsertKeys != null && !upsertKeys.isDuplicateAlwaysError());
-        this.isUncommittableMove = session.settings().isPerKey() && session.coordinator().isLastWriteUncommittable();
+        this.isUncommittableMove =
+                session.settings().isPerKey() && session.coordinator().isLastWriteUncommittable();
         this.allowsBulk = session.settings().isPerKey() && !write.returnsRows() && !isUncommittableMove;
         TuningConfig tuning = session.lane().resources().tuning();
         this.maxBufferedRows = allowsBulk && !session.coordinator().isInBlock()
@@ -153,8 +154,11 @@ final class RowStreamWriter {
     <T> LoopFuture<T> abort(Throwable failure) {
         memory.release();
         if (isUncommittableMove && Futures.hasSqlState(failure, SqlState.PROGRAM_LIMIT_EXCEEDED)) {
-            return LoopFuture.failedFuture(new SqlException(Futures.toSqlError(failure)
-                    .withHint("Run COMMIT before this statement. It cannot commit in batches while a rollback could discard a copy of its rows.")));
+            return LoopFuture.failedFuture(
+                    new SqlException(
+                            Futures.toSqlError(failure)
+                                    .withHint(
+                                            "Run COMMIT before this statement. It cannot commit in batches while a rollback could discard a copy of its rows.")));
         }
         return bulkWriter == null ? LoopFuture.failedFuture(failure) : bulkWriter.abort(Futures.toSqlError(failure));
     }
@@ -249,7 +253,8 @@ final class RowStreamWriter {
                 : new BulkWriter(session, write, parameters, groupedBytes, groupedBytes);
         bulkWriter = bulk;
         return session.coordinator()
-                .prepareBulkWrite(write.listRemoteParentIds(), session.transaction().mayLastWriteRemoveOriginals())
+                .prepareBulkWrite(
+                        write.listRemoteParentIds(), session.transaction().mayLastWriteRemoveOriginals())
                 .thenRun(() -> writtenKeys = session.coordinator().rows().findWrittenKeys())
                 .thenCompose(_ -> session.token().awaitCoverage(false))
                 .thenCompose(_ -> Futures.forEach(

@@ -25,9 +25,11 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "DELETE FROM stock WHERE id = 3",
-        "INSERT INTO archive SELECT id, n FROM stock WHERE id = 3; DELETE FROM stock WHERE id = 3"})
+    @ValueSource(
+            strings = {
+                "DELETE FROM stock WHERE id = 3",
+                "INSERT INTO archive SELECT id, n FROM stock WHERE id = 3; DELETE FROM stock WHERE id = 3"
+            })
     void failedRefillRestoresTheOldRowsDespiteASmallDeletion(String deletion) {
         session.execute("UPDATE stock SET n = NULL WHERE id = 4999");
 
@@ -39,13 +41,15 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "DROP TABLE archive; ALTER TABLE stock ADD m int; UPDATE stock SET m = n, note = 'new'",
-        "DROP TABLE archive; ALTER TABLE stock ADD m int; UPDATE stock SET m = n, n = NULL",
-        "ALTER TABLE stock ADD m int; UPDATE stock SET m = n; DROP TABLE archive; UPDATE stock SET n = NULL",
-        "TRUNCATE archive; INSERT INTO archive SELECT id, n FROM stock; DELETE FROM stock",
-        "TRUNCATE archive; INSERT INTO archive VALUES (-1, 5000); DELETE FROM stock",
-        "CREATE USER clerk PASSWORD 'secret'; ALTER TABLE stock ADD m int; UPDATE stock SET m = n, n = NULL"})
+    @ValueSource(
+            strings = {
+                "DROP TABLE archive; ALTER TABLE stock ADD m int; UPDATE stock SET m = n, note = 'new'",
+                "DROP TABLE archive; ALTER TABLE stock ADD m int; UPDATE stock SET m = n, n = NULL",
+                "ALTER TABLE stock ADD m int; UPDATE stock SET m = n; DROP TABLE archive; UPDATE stock SET n = NULL",
+                "TRUNCATE archive; INSERT INTO archive SELECT id, n FROM stock; DELETE FROM stock",
+                "TRUNCATE archive; INSERT INTO archive VALUES (-1, 5000); DELETE FROM stock",
+                "CREATE USER clerk PASSWORD 'secret'; ALTER TABLE stock ADD m int; UPDATE stock SET m = n, n = NULL"
+            })
     void rollbackUndoesDropsAndUsersBesideAMove(String migration) {
         session.execute("BEGIN; " + migration, "ROLLBACK");
 
@@ -93,7 +97,28 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
                 BEGIN; CREATE TABLE copies (id int PRIMARY KEY); INSERT INTO copies SELECT id FROM stock WHERE id = 1;
                 DELETE FROM stock WHERE id = 1; ALTER TABLE stock ADD m int; UPDATE stock SET m = 2 WHERE id = 2; COMMIT""");
 
-        assertThat(session.execute("SELECT sum(m), count(*), (TABLE copies) FROM stock")).isEqualTo("2,4999,1");
+        assertThat(session.execute("SELECT sum(m), count(*), (TABLE copies) FROM stock"))
+                .isEqualTo("2,4999,1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BEGIN;, ; COMMIT", "'', ''"})
+    void migrationThatSplitsAColumnAfterADropIsAtomic(String prefix, String suffix) {
+        session.execute(
+                "CREATE TABLE people (id int PRIMARY KEY, name text)",
+                "INSERT INTO people VALUES (1, 'Al Po'), (2, 'Cy Wu')");
+        String migration = prefix + """
+                DROP TABLE archive; ALTER TABLE people ADD last_name text;
+                UPDATE people SET last_name = split_part(name, ' ', 2), name = split_part(name, ' ', 1);
+                ALTER TABLE people ALTER last_name SET NOT NULL; INSERT INTO people VALUES (3, 'Bo', 'Ng')""";
+
+        assertThat(session.query(migration + "; SELECT 1/0")).isEqualTo("ERROR 22012");
+        session.execute("ROLLBACK");
+        assertThat(session.execute("SELECT * FROM people ORDER BY id")).isEqualTo("1,Al Po;2,Cy Wu");
+        assertThat(session.execute("TABLE archive")).isEqualTo("0,0");
+
+        session.execute(migration + suffix);
+        assertThat(session.execute("SELECT * FROM people ORDER BY id")).isEqualTo("1,Al,Po;2,Cy,Wu;3,Bo,Ng");
     }
 
     @Test

@@ -176,6 +176,14 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void blockWritesANewTableDirectlyAfterAnOldOne() {
+        session.execute("""
+                BEGIN; CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO orders VALUES (1); INSERT INTO notes VALUES (1); COMMIT""");
+
+        assertThat(session.execute("SELECT count(*) FROM orders, notes")).isEqualTo("1");
+    }
+
+    @Test
     void ddlBeforeABlockDoesNotRestrictIt() {
         session.execute(
                 "CREATE SEQUENCE ids; BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO orders VALUES (0); COMMIT",
