@@ -21,8 +21,8 @@ that never reads it. A drain waits if no other replica has the cut. Both end aft
 
 ## A pinned generation failed a live view
 
-**Found by** an independent model tester of views, as a lead. On nodes of 1g, a dropped view with 36 MB of directories was pinned by a read-only
-transaction. A live view that grew to 70 MB was then discarded on every node, and so were its rebuilds, although it fitted alone.
+**Found by** an independent model tester of views, as a lead. On nodes of 1g, a dropped view with 36 keys of 1 MB in its directory was pinned by a
+read-only transaction. A live view that grew to 56 such keys was then discarded on every node, although it fitted alone.
 
 **Cause.** `MemoryBudget` failed the largest replica, whatever its use.
 

@@ -1,6 +1,6 @@
 # One row blocks a view, and views exhaust the heap
 
-**Found by** a review of this journal ([crash-loops.md](crash-loops.md)). Two causes are fixed, and the rest remains open.
+**Found by** a review of this journal ([crash-loops.md](crash-loops.md)). The heap and long keys are fixed. A row that blocks its view remains open.
 
 ## Computed rows were not counted while they waited
 
@@ -28,20 +28,38 @@ separators of that length into the directory, which is never evicted, so 80 such
 that differed early did not. `manyLongIndexKeysKeepTheirReplicas` is the test. Widening the whole range to the short prefix would have let a division
 by zero fail the reads of other keys with that prefix, which `failedRowDoesNotFailAKeyWithTheSameLongPrefix` guards against.
 
+## Operators and exchanges held a wide row for every view
+
+**Symptom.** Forty views of the query of `ManyWideViewsIT`, and three rows with a size of 9 million, ended both projector nodes of 1g within 4 s.
+
+**Cause.** A slice ends after a megabyte, so each stage paused with one to three copies of its row, and the scheduler then gave every other stage
+its turn. No pool counted those buffers.
+
+**Fix.** Operators get their buffers from the stage, which measures them after a slice that leaves its step open (`WideRowBudget`). While several
+stages hold too much, the others start no computation, and at a higher limit no slice. Holders never wait for the budget, and one that awaits its input
+delays nobody, so there is no deadlock. Those can accumulate: a lookup keeps a deleted row until it has seen the next change. So a stage that grows
+beyond a third limit fails with `53200`, and its view is rebuilt.
+
+With two projector partitions the nodes still ended, because an exchange accepted one frame of any size on every stream. A stage reads its streams in
+a fixed order, so refusing them as views do could deadlock. Now a refused frame still tells the stage that its cut has changes. The stage starts its
+step and demands the frame when it needs it, and demanded frames are admitted one at a time (`FrameDemands`). No message changes.
+
+| Forty views on three nodes of 1g, one run each | Before | After |
+| --- | --- | --- |
+| That query | Two nodes ended | Caught up in 21 s, with at most 274 MiB live |
+| The same with two partitions | Two nodes ended, also with the budget alone | 43 s, 310 MiB |
+| One `DELETE` of three rows of 9 MB that all of them look up | Not run | 21 views failed, and were rebuilt within 6 s |
+
+Rejected: holding the computation's reservation until the stage has dropped its rows, because the stage's next computation would wait for it.
+
+**Cost.** While two or more stages hold over 60 MiB on a node of 1g, all other views of their event loop wait. A refused frame is sent twice.
+
+**Tests.** `ManyWideViewsIT`, and in `ProjectorLimitsTest` `stagesWithWideRowsWaitForEachOther`, `stagesFailWhenTheirWaitingRowsExceedTheLimit` and
+`exchangesOfWideRowsStayExactOnAFaultyNetwork`.
+
 ## What remains
 
-| Case | Why this design cannot remove it |
-| --- | --- |
-| A row too large for a projector, an error before the row has a key, an exploding join | The view has no right contents to serve. Skipping the row would answer wrongly. Refusing the write would need every view's joins and aggregates evaluated before each commit, with state that is on other nodes and behind. The size limit differs by node, so it cannot become an error row on which replicas must agree. `acceptedRowDoesNotBlockAView` is the expected failure |
-| Heap that no pool counts, such as the row that each waiting join or aggregate holds | An `OutOfMemoryError` strikes any thread, so only a process per role could confine it to one view, and a second JVM does not fit in 1g |
-
-The second case is still reachable on three default nodes of 1g. Forty views of the following query, and three rows with a size of 9 million, ended both
-projector nodes after 8 s, whereas forty views of the aggregate alone ended none. No test shows it, since the simulator has no heap limit.
-
-```sql
-SELECT a.id, b.id AS j, length(a.t) + b.size AS n
-FROM (SELECT id, size, max(repeat('x', size)) AS t FROM d GROUP BY 1, 2) a JOIN d b ON b.size = a.size AND a.t > b.id::text
-```
-
-What holds the memory there was not measured. That trigger can probably be removed by letting only a few stages at a time hold wide rows. It was not
-tried: such a stage may wait within its step for another's output, so a simple limit could deadlock.
+A row too large for a projector, an error before the row has a key, and an exploding join still block a view. It has no right contents to serve, and
+skipping the row would answer wrongly. Refusing the write would need every view's joins and aggregates evaluated before each commit, with state that is
+on other nodes and behind. The size limit differs by node, so it cannot become an error row on which replicas must agree.
+`acceptedRowDoesNotBlockAView` is the expected failure.

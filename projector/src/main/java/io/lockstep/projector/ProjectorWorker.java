@@ -170,8 +170,16 @@ final class ProjectorWorker {
         MemoryPool excessPool = runtime.largeArrays()
                 .getPool()
                 .createTransientSibling("projector_writes", resources.dirtyBudgetBytes() / 4, /* copyCount= */ 2);
+        int maxValueBytes = resources.memory().computeMaxValueBytes(workerCount);
         var scheduler = new StageScheduler(
-                loop, cluster, cache, publisher, projectionTimer, resources.dirtyBudgetBytes(), excessPool);
+                loop,
+                cluster,
+                cache,
+                publisher,
+                projectionTimer,
+                resources.dirtyBudgetBytes(),
+                excessPool,
+                maxValueBytes);
         var writer = new StoreWriter(loop, store, failure -> {
             stopReplicas(failure);
             resources.onStoreFailure().accept(failure);
@@ -187,7 +195,7 @@ final class ProjectorWorker {
                         publisher,
                         scheduler,
                         OUTPUT_RETENTION_BYTES,
-                        resources.memory().computeMaxValueBytes(workerCount),
+                        maxValueBytes,
                         () -> usableDiskBytes),
                 new ShardInputs(
                         runtime,

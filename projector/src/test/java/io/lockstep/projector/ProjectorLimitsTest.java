@@ -11,6 +11,7 @@ import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.runtime.memory.MemoryPool;
+import io.lockstep.simulation.NetworkConditions;
 import io.lockstep.simulation.SeedRunner;
 import io.lockstep.sql.SqlState;
 import io.lockstep.storage.StateStore;
@@ -76,6 +77,63 @@ class ProjectorLimitsTest {
 
         assertThat(sentRowCount).hasValueGreaterThan(viewCount / 2);
         fixture.assertViewsAreExact();
+    }
+
+    /** Together the stages would exceed the limit at which one of them fails. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT b.id, length(x.body) FROM (SELECT id, max(repeat(label, ref::int)) AS body FROM a GROUP BY id) x"
+                        + " JOIN b ON b.id = x.id AND x.body > b.label",
+                "SELECT b.id, length(c.label || b.label) FROM b JOIN c ON b.ref = c.ref"
+            })
+    void stagesWithWideRowsWaitForEachOther(String query) {
+        int rowBytes = 5 << 20;
+        fixture.simulation.node(2).crash();
+        IntStream.range(0, 32).forEach(_ -> fixture.createView(query, true, 1, 1));
+        fixture.publishCutAndAwaitViews();
+        fixture.upsertRow("a", 1, (long) rowBytes, null, "x");
+        fixture.upsertRow("c", 1, 1L, null, "x".repeat(rowBytes));
+        fixture.publishCutAndAwaitViews();
+        fixture.upsertRow("b", 1, 1L, null, "a");
+
+        fixture.assertViewsAreExact();
+    }
+
+    /** Each stage keeps the first deleted row while it waits for the page with the second, so none can wait for the others. */
+    @Test
+    void stagesFailWhenTheirWaitingRowsExceedTheLimit() {
+        fixture.simulation.node(2).crash();
+        IntStream.range(0, 32)
+                .forEach(_ -> fixture.createView("SELECT a.id, b.label FROM a JOIN b ON b.id = a.ref", false, 1, 2));
+        IntStream.range(0, 2).forEach(id -> fixture.upsertRow("b", id, null, null, "x".repeat(5 << 20)));
+        fixture.publishCutAndAwaitViews();
+        IntStream.range(0, 2).forEach(id -> fixture.deleteRow("b", id));
+        fixture.publishCut();
+        fixture.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(listFailureStates()).containsOnly(SqlState.OUT_OF_MEMORY, null);
+    }
+
+    /** The frames exceed the memory of their subscriber, which refuses each until a stage demands it. */
+    @Test
+    void exchangesOfWideRowsStayExactOnAFaultyNetwork() {
+        SeedRunner.runSeeds(2, seed -> {
+            var seeded = new ProjectorFixture(seed, MEMORY_BYTES, 2);
+            String query = "SELECT count(DISTINCT label) FROM (SELECT repeat(label, ref::int) AS label FROM a) x";
+            IntStream.range(0, 6).forEach(_ -> seeded.createView(query, false, 4, 1));
+            seeded.publishCutAndAwaitViews();
+            seeded.simulation.network().setConditions(NetworkConditions.drawFaulty(seeded.simulation.random()));
+            for (int id = 0; id < 8; id++) {
+                seeded.upsertRow("a", id, 2L << 20, null, String.valueOf(id));
+                if (id % 4 == 3) {
+                    seeded.publishCut();
+                    seeded.publishCut();
+                }
+            }
+
+            seeded.assertViewsAreExact();
+        });
     }
 
     @Test

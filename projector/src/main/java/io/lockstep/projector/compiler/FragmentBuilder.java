@@ -118,7 +118,8 @@ final class FragmentBuilder {
                 input.depth(),
                 input.types(),
                 input.partitionColumns(),
-                resources -> new UpdatePairingOperator(input.createOperator(resources), emitsInsertionFirst));
+                resources -> new UpdatePairingOperator(
+                        resources.context(), input.createOperator(resources), emitsInsertionFirst));
     }
 
     Fragment union(List<Fragment> inputs) {

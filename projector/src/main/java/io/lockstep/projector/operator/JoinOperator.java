@@ -58,10 +58,10 @@ public final class JoinOperator extends Operator {
     private final Side right;
     private final @Nullable RowEvaluation<Boolean> residual;
     private final ByteWriter buffer = new ByteWriter();
-    private final RowBuffer output = new RowBuffer();
+    private final RowBuffer output;
     private boolean isRightComplete;
     private Phase phase = Phase.READ_INPUT;
-    private final RowBuffer firstRow = new RowBuffer();
+    private final RowBuffer firstRow;
     private final Change first = new Change();
     private final Change second = new Change();
     private boolean hasSecond;
@@ -79,6 +79,8 @@ public final class JoinOperator extends Operator {
             boolean interleavesUpdates) {
         this.interleavesUpdates = interleavesUpdates;
         this.context = context;
+        output = new RowBuffer(context);
+        firstRow = new RowBuffer(context);
         this.left = new Side(left, state);
         this.right = new Side(right, state);
         this.residual = residual == null ? null : new RowEvaluation<>(context, residual::test);

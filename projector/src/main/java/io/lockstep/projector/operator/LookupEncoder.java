@@ -29,7 +29,7 @@ public final class LookupEncoder extends Operator {
             ToIntFunction<PackedRow> viewPartition,
             Consumer<EncodedChange> sink) {
         this.context = context;
-        this.input = new UpdatePairingOperator(input, false);
+        this.input = new UpdatePairingOperator(context, input, false);
         this.sink = sink;
         this.keyCount = lookup.referenceColumns().size();
         this.columnCount = keyCount + lookup.valueColumnCount();

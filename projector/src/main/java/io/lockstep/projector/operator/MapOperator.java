@@ -31,11 +31,14 @@ public final class MapOperator extends Operator {
 
     public static Operator createFilter(StepContext context, Operator input, PackedExpression predicate) {
         return new MapOperator(
-                context, input, new RowBuffer(), (row, evaluation) -> predicate.test(row, evaluation) ? row : REJECTED);
+                context,
+                input,
+                new RowBuffer(context),
+                (row, evaluation) -> predicate.test(row, evaluation) ? row : REJECTED);
     }
 
     public static Operator createProjection(StepContext context, Operator input, Projection projection) {
-        RowBuffer output = new RowBuffer();
+        RowBuffer output = new RowBuffer(context);
         return new MapOperator(
                 context, input, output, (row, evaluation) -> projection.computeRow(row, evaluation, output, context));
     }
@@ -43,7 +46,7 @@ public final class MapOperator extends Operator {
     /** Returns an operator that replaces each row by its {@code columns} and then its {@code partition}. */
     public static Operator createPartitionAppender(
             StepContext context, Operator input, int[] columns, ToIntFunction<PackedRow> partition) {
-        RowBuffer output = new RowBuffer();
+        RowBuffer output = new RowBuffer(context);
         return new MapOperator(context, input, output, (row, _) -> {
             ByteWriter fields = output.startRow();
             for (int column : columns) {

@@ -2,6 +2,7 @@ package io.lockstep.projector.operator;
 
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.LargeArrays;
+import io.lockstep.runtime.work.WorkInterruption;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.packed.PackedContext;
 import io.lockstep.sql.packed.PackedExpression;
@@ -48,7 +49,13 @@ public final class Projection {
             if (expression == null) {
                 input.copyFields(part.fromColumn(), part.toColumn(), fields);
             } else {
-                expression.writeField(input, evaluation, fields);
+                try {
+                    expression.writeField(input, evaluation, fields);
+                } catch (WorkInterruption interruption) {
+                    // The earlier fields may be wide, and the next attempt may wait for memory.
+                    output.clear();
+                    throw interruption;
+                }
             }
             if (fields.size() >= LargeArrays.MIN_BYTES) {
                 context.checkValueSize("a computed row", fields.size());

@@ -6,8 +6,12 @@ import io.lockstep.storage.PackedRow;
 
 /** A reusable buffer for a row that an operator builds or holds. */
 public final class RowBuffer {
-    private final ByteWriter fields = new ByteWriter();
+    private final ByteWriter fields;
     private final PackedRow row = new PackedRow();
+
+    public RowBuffer(StepContext context) {
+        fields = context.createBuffer();
+    }
 
     /** Discards the previous row, and returns the writer for the fields of the next. */
     public ByteWriter startRow() {

@@ -35,7 +35,7 @@ public final class SpineEncoder extends Operator {
     private final Consumer<EncodedChange> sink;
     private final EncodedChange change = new EncodedChange();
 
-    private final RowBuffer spineRow = new RowBuffer();
+    private final RowBuffer spineRow;
 
     private final RowEvaluation<Outcome> evaluation;
 
@@ -52,6 +52,7 @@ public final class SpineEncoder extends Operator {
         this.truncatesLongKeys = truncatesLongKeys;
         this.evaluation = new RowEvaluation<>(context, this::computeSpineRow);
         this.context = context;
+        spineRow = new RowBuffer(context);
         this.input = input;
         this.viewPartition = viewPartition;
         List<Integer> keyIndexes = Lists.transform(indexKeys, SortKey::column);

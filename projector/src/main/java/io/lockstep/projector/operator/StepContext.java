@@ -1,6 +1,7 @@
 package io.lockstep.projector.operator;
 
 import io.lockstep.protocol.stream.ChangeFormat;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -30,6 +31,9 @@ public interface StepContext {
 
     /** Like {@link #emitError}, for a row whose key exceeds {@link ChangeFormat#MAX_KEY_BYTES}. */
     void emitLongKeyError(long weight);
+
+    /** Creates a buffer for rows that are held between slices. Stages wait or fail if theirs take too much memory together. */
+    ByteWriter createBuffer();
 
     /** Counts bytes that were read or copied. A slice ends after about a megabyte. */
     void countBytes(long byteCount);

@@ -31,8 +31,7 @@ public final class TopKOperator extends Operator {
     private final ByteWriter element = new ByteWriter();
 
     /** How the last copy of an input row changed the window. A weight becomes 0 when it is emitted. */
-    private final RowBuffer[] changedRows =
-            Stream.generate(RowBuffer::new).limit(MAX_CHANGE_COUNT).toArray(RowBuffer[]::new);
+    private final RowBuffer[] changedRows;
 
     private final int[] changeWeights = new int[MAX_CHANGE_COUNT];
     private int changeCount;
@@ -41,6 +40,9 @@ public final class TopKOperator extends Operator {
     public TopKOperator(StepContext context, StageState state, Operator input, Window window) {
         this.context = context;
         this.input = input;
+        changedRows = Stream.generate(() -> new RowBuffer(context))
+                .limit(MAX_CHANGE_COUNT)
+                .toArray(RowBuffer[]::new);
         groupEncoder = KeyEncoder.ofColumns(window.groupColumns());
         order = new KeyEncoder(window.order());
         rows = new SortedMultiset(state);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class UpdatePairingOperator extends Operator {
     private final Operator input;
     private final boolean emitsInsertionFirst;
-    private final RowBuffer retractedRow = new RowBuffer();
+    private final RowBuffer retractedRow;
     private boolean holdsRetraction;
 
     /** A result of the input that ended the wait for an insertion, and has yet to be handled. */
@@ -20,7 +20,8 @@ public final class UpdatePairingOperator extends Operator {
     private int remainingWeight;
 
     /** With {@code emitsInsertionFirst}, an outer join does not null-extend all matches in the middle of an update. */
-    public UpdatePairingOperator(Operator input, boolean emitsInsertionFirst) {
+    public UpdatePairingOperator(StepContext context, Operator input, boolean emitsInsertionFirst) {
+        retractedRow = new RowBuffer(context);
         this.input = input;
         this.emitsInsertionFirst = emitsInsertionFirst;
     }

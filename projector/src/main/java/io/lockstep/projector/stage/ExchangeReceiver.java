@@ -9,6 +9,7 @@ import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.Subscription;
 import io.lockstep.protocol.stream.Watermark;
+import io.lockstep.runtime.memory.LargeArrays;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -65,9 +66,11 @@ public abstract class ExchangeReceiver extends Operator implements StageInput {
                         frame.payload().length == 0, "changes of cut %s were skipped before cut %s", frame.cut(), cut);
                 subscription.poll();
             }
-            if (frame == null && !tryPark(source) && !subscription.hasReceivedCut(cut)) {
+            boolean hasRefusedChanges = subscription.hasRefusedChanges(cut);
+            if (frame == null && !hasRefusedChanges && !tryPark(source) && !subscription.hasReceivedCut(cut)) {
                 return Readiness.AWAITING_STREAM;
             }
+            isChanged |= hasRefusedChanges;
             isChanged |= frame != null && frame.cut() == cut && frame.payload().length > 0;
         }
         for (Watermark watermark : parkedCounts.elementSet()) {
@@ -102,6 +105,11 @@ public abstract class ExchangeReceiver extends Operator implements StageInput {
     public boolean collectSources(Set<ProgressSource> sources, LongSet storageIds) {
         parkedCounts.elementSet().forEach(watermark -> sources.add(new WatermarkSource(watermark)));
         return unparkedSources.isEmpty();
+    }
+
+    @Override
+    public long getHeldBytes() {
+        return changes.payload().length >= LargeArrays.MIN_BYTES ? changes.payload().length : 0;
     }
 
     @Override
@@ -149,7 +157,11 @@ public abstract class ExchangeReceiver extends Operator implements StageInput {
         Frame frame = subscription.peekQueued();
         if (frame == null) {
             boolean isComplete = subscription.hasReceivedCut(cut);
-            sourceIndex += isComplete ? 1 : 0;
+            if (isComplete) {
+                sourceIndex++;
+            } else {
+                subscription.demandFrame(cut);
+            }
             return isComplete;
         }
         if (frame.cut() == cut) {

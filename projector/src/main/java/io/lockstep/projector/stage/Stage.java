@@ -16,6 +16,7 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.runtime.work.Computation;
 import io.lockstep.runtime.work.TaskOwner;
@@ -84,6 +85,12 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     /** Counts the result of a computation until a slice has used it, since every stage may be waiting with one. */
     private final MemoryReservation resultMemory;
 
+    private final WideRowBudget.Account wideRows;
+    private boolean isComputing;
+
+    /** Whether the last slice ended because an operator lacked its next input. */
+    private boolean awaitsInput;
+
     private @Nullable Throwable computationFailure;
     private long countedBytes;
     private long sliceEndBytes;
@@ -107,6 +114,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         this.services = services;
         this.onFailure = onFailure;
         resultMemory = services.scheduler().getLoop().computationMemory().createReservation();
+        wideRows = services.scheduler().getWideRowBudget().createAccount();
         StageCheckpoint stored = StageCheckpoint.read(services.store(), id);
         StageCheckpoint checkpoint = stored != null ? stored : StageCheckpoint.createInitial(startCut);
         completedCut = checkpoint.completedCut();
@@ -185,6 +193,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         services.scheduler().remove(this);
         computation.cancel();
         resultMemory.release();
+        wideRows.close();
         inputs.forEach(StageInput::close);
         checkpointer.close();
         output.close();
@@ -226,6 +235,11 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     }
 
     @Override
+    public ByteWriter createBuffer() {
+        return state.createBuffer();
+    }
+
+    @Override
     public void countBytes(long byteCount) {
         countedBytes += byteCount;
     }
@@ -245,13 +259,21 @@ public final class Stage implements StepContext, SharedWatermark.Member {
 
     @Override
     public <T> void startComputation(Supplier<T> work, Consumer<T> onSuccess, Consumer<SqlException> onError) {
+        isComputing = true;
         computationStartNanos = services.scheduler().getLoop().nowNanos();
+        // Each attempt checks the budget, because it may have waited for memory since the last one.
+        Supplier<Runnable> attempt = () -> {
+            if (wideRows.mustDeferComputation()) {
+                return () -> deferComputation(() -> startComputation(work, onSuccess, onError));
+            }
+            T result = work.get();
+            return () -> {
+                onSuccess.accept(result);
+                finishComputation();
+            };
+        };
         computation = Computation.startRetainingMemory(
-                services.scheduler().getLoop(),
-                resultMemory,
-                work,
-                onSuccess.andThen(_ -> finishComputation()),
-                failure -> {
+                services.scheduler().getLoop(), resultMemory, attempt, Runnable::run, failure -> {
                     if (failure instanceof SqlException error) {
                         onError.accept(error);
                     } else {
@@ -261,10 +283,21 @@ public final class Stage implements StepContext, SharedWatermark.Member {
                 });
     }
 
+    private void deferComputation(Runnable start) {
+        stopComputationTimer();
+        resultMemory.release();
+        wideRows.deferComputation(start);
+    }
+
     private void finishComputation() {
+        stopComputationTimer();
+        isComputing = false;
+        wake();
+    }
+
+    private void stopComputationTimer() {
         stepRunningNanos = getStepRunningNanos();
         computationStartNanos = null;
-        wake();
     }
 
     void wake() {
@@ -340,6 +373,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     Outcome runSlice() {
         workCount = 0;
         awaitsStream = false;
+        awaitsInput = false;
         isSliceOver = false;
         meter = WorkMeter.getCurrent();
         sliceEndUnits = meter.getTotalUnits() + WorkMeter.BUDGET_UNITS;
@@ -360,6 +394,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
                 outcome = Outcome.YIELDED;
             }
             checkpointer.reportPending();
+            wideRows.update(isInStep ? sumHeldBytes() : 0, awaitsInput);
             return outcome;
         } catch (RuntimeException | StackOverflowError e) {
             onFailure.accept(e);
@@ -367,6 +402,19 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         } finally {
             tracker.replaceOwner(previousOwner);
         }
+    }
+
+    private long sumHeldBytes() {
+        long byteCount = state.sumLargeBufferBytes();
+        for (StageInput input : inputs) {
+            byteCount += input.getHeldBytes();
+        }
+        return byteCount;
+    }
+
+    /** Returns whether other stages may be waiting for memory that this one releases by running. */
+    boolean holdsMemory() {
+        return sumHeldBytes() > 0 || resultMemory.getReservedBytes() > 0;
     }
 
     private long sumProcessedBytes() {
@@ -385,10 +433,13 @@ public final class Stage implements StepContext, SharedWatermark.Member {
             if (!isInStep && !startStep(latestCut, mergedCuts)) {
                 return Outcome.WAITING;
             }
-            if (isInStep && services.scheduler().mustAwaitWrites()) {
+            if (isInStep
+                    && (services.scheduler().mustAwaitWrites()
+                            || services.scheduler().mustAwaitWideRows(this))) {
                 return Outcome.WAITING;
             }
             if (isInStep && !drainRoot()) {
+                awaitsInput = !isSliceOver && !isComputing;
                 return isSliceOver ? Outcome.YIELDED : Outcome.WAITING;
             }
             output.completeCuts(stepCut);

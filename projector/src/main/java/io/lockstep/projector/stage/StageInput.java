@@ -29,4 +29,9 @@ public interface StageInput {
     void resume(long nextCut);
 
     void close();
+
+    /** Returns the size of a large frame that the input is reading, which no pool counts. */
+    default long getHeldBytes() {
+        return 0;
+    }
 }

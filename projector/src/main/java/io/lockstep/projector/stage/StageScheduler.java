@@ -45,7 +45,13 @@ public final class StageScheduler {
     private final Set<IdleGroup> wokenGroups = new LinkedHashSet<>();
     private final SequencedSet<Stage> backloggedStages = new LinkedHashSet<>();
     private final Set<Stage> wokenStages = new LinkedHashSet<>();
+    private final WideRowBudget wideRowBudget;
+
+    /** The stages that wait for {@link #wideRowBudget}, in arrival order. */
+    private final SequencedSet<Stage> blockedStages = new LinkedHashSet<>();
+
     private final SendPacer sendPacer;
+    private boolean isRunningBlockedStages;
     private long pendingBytes;
     private int writingStageCount;
     private boolean hasStageAwaitingWrites;
@@ -63,7 +69,12 @@ public final class StageScheduler {
             StreamPublisher publisher,
             CutAgeTimer projectionTimer,
             long dirtyBudgetBytes,
-            MemoryPool excessPool) {
+            MemoryPool excessPool,
+            int maxValueBytes) {
+        wideRowBudget = new WideRowBudget(
+                maxValueBytes,
+                excessPool.createOversizeSibling("projector_rows", maxValueBytes, /* copyCount= */ 1),
+                this::scheduleRound);
         this.excessMemory = excessPool.createReservation();
         this.maxUncountedBytes = excessPool.getCapacityBytes();
         this.loop = loop;
@@ -139,6 +150,22 @@ public final class StageScheduler {
         return mustWait;
     }
 
+    WideRowBudget getWideRowBudget() {
+        return wideRowBudget;
+    }
+
+    /** Returns whether {@code stage} may not continue its step, in which case it runs again in its turn. */
+    boolean mustAwaitWideRows(Stage stage) {
+        boolean hasEarlierStages = !blockedStages.isEmpty() && !isRunningBlockedStages;
+        boolean mustWait = (wideRowBudget.blocksSlices() || hasEarlierStages) && !stage.holdsMemory();
+        if (mustWait) {
+            blockedStages.add(stage);
+        } else if (!blockedStages.isEmpty()) {
+            blockedStages.remove(stage);
+        }
+        return mustWait;
+    }
+
     void add(Stage stage) {
         stages.add(stage);
         progress.addStage(stage);
@@ -149,6 +176,7 @@ public final class StageScheduler {
         progress.removeStage(stage);
         wokenStages.remove(stage);
         backloggedStages.remove(stage);
+        blockedStages.remove(stage);
         if (stages.remove(stage)) {
             openStepCount -= stage.isInStep() ? 1 : 0;
         }
@@ -169,6 +197,7 @@ public final class StageScheduler {
         wokenGroups.clear();
         isRoundScheduled = false;
         runnableGroups.forEach(IdleGroup::advance);
+        runBlockedStages();
         List<Stage> runnableStages = new ArrayList<>(wokenStages);
         for (Stage stage : runsAll ? progress.activeStages() : List.<Stage>of()) {
             if (!stage.awaitsStream() && !wokenStages.contains(stage)) {
@@ -185,6 +214,15 @@ public final class StageScheduler {
         }
         finishRound(0);
         projectionTimer.advanceTo(completedCut);
+    }
+
+    /** Each reason to stop schedules another round when it ends. */
+    private void runBlockedStages() {
+        isRunningBlockedStages = true;
+        while (!blockedStages.isEmpty() && !wideRowBudget.blocksSlices() && !mustAwaitWrites()) {
+            runSlice(blockedStages.removeFirst());
+        }
+        isRunningBlockedStages = false;
     }
 
     private void runBackloggedStage(long dueNanos) {

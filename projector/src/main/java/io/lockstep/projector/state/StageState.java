@@ -3,6 +3,7 @@ package io.lockstep.projector.state;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.memory.LargeArrays;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ public final class StageState {
     private final RecordArena arena;
     private final List<StateTable> tables = new ArrayList<>();
     private final List<StateRecord> cursors = new ArrayList<>();
+    private final List<ByteWriter> buffers = new ArrayList<>();
     private final LongElements longElements;
     private DirtyRecords dirtyRecords = new DirtyRecords(null);
     private @Nullable WriteBack writeBack;
@@ -64,6 +66,22 @@ public final class StageState {
     public StateRecord createCursor() {
         cursors.add(new StateRecord(this));
         return cursors.getLast();
+    }
+
+    /** Creates a buffer that may hold a wide row between slices, and lives as long as the stage. */
+    public ByteWriter createBuffer() {
+        buffers.add(new ByteWriter());
+        return buffers.getLast();
+    }
+
+    /** Returns the capacity of those results of {@link #createBuffer} that are large. */
+    public long sumLargeBufferBytes() {
+        long byteCount = 0;
+        for (ByteWriter buffer : buffers) {
+            int capacity = buffer.array().length;
+            byteCount += capacity >= LargeArrays.MIN_BYTES ? capacity : 0;
+        }
+        return byteCount;
     }
 
     /** Returns the total size of the state that has been created or read from the store. */

@@ -12,8 +12,8 @@ public final class StateQueue {
     private final StateTable chunks;
     private final StateRecord chunk;
     private final ByteWriter chunkKey = new ByteWriter();
-    private ByteWriter head = new ByteWriter();
-    private ByteWriter tail = new ByteWriter();
+    private ByteWriter head;
+    private ByteWriter tail;
     private int addedOffset;
     private int removedOffset;
     private int removedEndOffset;
@@ -23,6 +23,8 @@ public final class StateQueue {
     public StateQueue(StageState state) {
         chunks = state.createTemporaryTable();
         chunk = state.createCursor();
+        head = state.createBuffer();
+        tail = state.createBuffer();
     }
 
     /** Returns the writer to which the caller appends the next element. {@link #finishElement} must follow. */

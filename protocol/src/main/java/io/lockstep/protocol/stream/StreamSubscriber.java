@@ -31,7 +31,7 @@ public final class StreamSubscriber {
 
     /** Receives the events of one subscription, on the subscriber's event loop. */
     public interface Listener {
-        /** Signals that {@link Subscription#poll} has frames again, after it had none. */
+        /** Signals that {@link Subscription#poll} has frames again, after it had none, or that an exchange has refused one. */
         void onFramesAvailable();
 
         /**
@@ -49,6 +49,7 @@ public final class StreamSubscriber {
     private final Set<Subscription> independentSubscriptions = new LinkedHashSet<>();
     private final Map<Address, IncomingLink> links = new LinkedHashMap<>();
     private final ProducerSelector producers;
+    private final FrameDemands demands = new FrameDemands();
     private long queuedBytes;
     private long tickCount;
     private long lastSubscriptionId;
@@ -93,6 +94,10 @@ public final class StreamSubscriber {
 
     ProducerSelector producers() {
         return producers;
+    }
+
+    FrameDemands demands() {
+        return demands;
     }
 
     long tickCount() {
@@ -209,6 +214,7 @@ public final class StreamSubscriber {
         endpoint.loop().schedule(TICK_NANOS, () -> {
             isTickScheduled = false;
             tickCount++;
+            demands.onTick();
             listTickedSubscriptions().forEach(Subscription::onTick);
             unsentProbes.forEach((nodeId, probes) ->
                     endpoint.send(Service.PROJECTOR.addressOn(nodeId), new StreamMessage.Probes(probes)));

@@ -22,6 +22,7 @@ public final class Subscription {
     private static final byte[] IMPLIED_PAYLOAD = {};
 
     private static final int NO_NODE = -1;
+    private static final long NO_CUT = -1;
     private static final int STALLED_PROBE_TICKS = 2;
     private static final int BUSY_PROBE_TICKS = 10;
     private static final int PERIODIC_PROBE_TICKS = 40;
@@ -62,6 +63,13 @@ public final class Subscription {
     private long creditedBytes;
     private int windowBytes = StreamMessage.WINDOW_BYTES;
     private boolean hasRefusedFrame;
+
+    /** The cut of the last frame that an exchange has refused. */
+    private long refusedCut = NO_CUT;
+
+    /** The cut whose next frame the consumer is waiting for. */
+    private long demandedCut = NO_CUT;
+
     private boolean hasGap;
     private int stalledTicks;
     private long outrunDeadlineTick;
@@ -102,6 +110,19 @@ public final class Subscription {
         return position.cut() > cut || (watermark != null && watermark.getCut() >= cut);
     }
 
+    /** Returns whether {@code cut} has changes that this exchange receives only after {@link #demandFrame}. */
+    public boolean hasRefusedChanges(long cut) {
+        return refusedCut == cut;
+    }
+
+    /** Declares that the consumer needs only the next frame of {@code cut} to continue. No frame may be queued. */
+    public void demandFrame(long cut) {
+        demandedCut = cut;
+        if (hasRefusedFrame) {
+            subscriber.demands().add(this);
+        }
+    }
+
     /**
      * If the stream has no frame left and follows a watermark, returns that, and stops telling the listener of empty cuts.
      * The listener is told, before the watermark advances again, of the next frame or that the stream has left it.
@@ -129,6 +150,7 @@ public final class Subscription {
         Frame frame = peek() == null ? null : frames.remove();
         if (frame != null && frame.payload() != IMPLIED_PAYLOAD) {
             addQueuedBytes(-frame.sizeBytes());
+            subscriber.demands().release(this);
             long consumedBytes = receivedBytes - queuedBytes;
             if (consumedBytes - creditedBytes >= windowBytes / 4) {
                 windowBytes = subscriber.computeWindowBytes();
@@ -148,6 +170,7 @@ public final class Subscription {
             isClosed = true;
             frames.clear();
             addQueuedBytes(-queuedBytes);
+            subscriber.demands().release(this);
             unsubscribe();
         }
     }
@@ -230,14 +253,17 @@ public final class Subscription {
             }
             return;
         }
-        // The streams of an exchange are consumed in a fixed order, so refusing one for another could deadlock.
         hasRefusedFrame = frame.sizeBytes() >= LargeArrays.MIN_BYTES
-                && subscriber.isFull()
-                && streamId.stage() == StreamId.VIEW_STAGE;
+                && !(frame.cut() == demandedCut && subscriber.demands().tryAdmit(this))
+                && subscriber.isFull();
         if (hasRefusedFrame) {
             onGap();
+            if (isExchange()) {
+                announceRefusedCut(frame.cut());
+            }
             return;
         }
+        demandedCut = NO_CUT;
         advanceTo(frame.nextPosition());
         receivedBytes += frame.sizeBytes();
         addQueuedBytes(frame.sizeBytes());
@@ -250,6 +276,31 @@ public final class Subscription {
         if (frames.size() == 1) {
             listener.onFramesAvailable();
         }
+    }
+
+    /** Lets the consumer pass the empty cuts before {@code cut}, and start the step in which it demands the frame. */
+    private void announceRefusedCut(long cut) {
+        refusedCut = cut;
+        if (position.cut() < cut) {
+            advanceTo(new StreamPosition(cut, 0));
+        }
+        if (frames.isEmpty()) {
+            listener.onFramesAvailable();
+        }
+    }
+
+    /** Returns false if the subscription no longer waits for a refused frame. */
+    boolean tryRequestRefusedFrame() {
+        if (isClosed || !hasRefusedFrame) {
+            return false;
+        }
+        hasRefusedFrame = false;
+        subscribeTo(producerNodeId);
+        return true;
+    }
+
+    private boolean isExchange() {
+        return streamId.stage() != StreamId.VIEW_STAGE;
     }
 
     void onStatus(int nodeId, StreamMessage.Status status) {
@@ -360,7 +411,7 @@ public final class Subscription {
 
     private void subscribeTo(int nodeId) {
         // A new subscription has a new window, so it is postponed while a whole window is still queued.
-        if (isClosed || queuedBytes >= windowBytes || (hasRefusedFrame && subscriber.isFull())) {
+        if (isClosed || queuedBytes >= windowBytes || (hasRefusedFrame && (isExchange() || subscriber.isFull()))) {
             return;
         }
         hasRefusedFrame = false;

@@ -40,7 +40,7 @@ public final class AggregateOperator extends Operator {
 
     private final ByteWriter keyVariant = new ByteWriter();
     private final RowBatch batch;
-    private final RowBuffer newOutput = new RowBuffer();
+    private final RowBuffer newOutput;
     private boolean needsInitialRow;
     private boolean isInputComplete;
     private boolean isInsertionPending;
@@ -54,6 +54,7 @@ public final class AggregateOperator extends Operator {
             List<AggregateCall> calls,
             boolean ownsEmptyKey) {
         this.context = context;
+        newOutput = new RowBuffer(context);
         keyCount = keyTypes.size();
         keyEncoder = KeyEncoder.ofLeadingColumns(keyCount);
         GroupLayout layout = new GroupLayout(context, state);

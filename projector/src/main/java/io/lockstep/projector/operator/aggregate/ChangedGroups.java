@@ -18,12 +18,13 @@ final class ChangedGroups {
     private final StateQueue unsorted;
 
     private final SortedMultiset sorted;
-    private final ByteWriter element = new ByteWriter();
+    private final ByteWriter element;
     private final PackedRow row = new PackedRow();
     private long addedCount;
     private boolean hadOutput;
 
     ChangedGroups(StageState state) {
+        element = state.createBuffer();
         unsorted = new StateQueue(state);
         sorted = new SortedMultiset(state).select(new ByteWriter());
     }

@@ -24,7 +24,7 @@ final class RowBatch {
     private final StateTable groups;
 
     /** A true field, and then for each row its encoded key, its key fields and its arguments. */
-    private final ByteWriter bytes = new ByteWriter();
+    private final ByteWriter bytes;
 
     /** For each row, the offsets of its key, of the start and end of its key fields, and of each argument. */
     private final int[] offsets;
@@ -40,6 +40,7 @@ final class RowBatch {
         this.context = context;
         this.input = input;
         this.groups = groups;
+        bytes = context.createBuffer();
         keyEncoder = KeyEncoder.ofColumns(input.keyFields());
         offsetsPerRow = 3 + input.argumentFields().length;
         offsets = new int[MAX_ROW_COUNT * offsetsPerRow];
