@@ -41,3 +41,15 @@ Under such a load, wide rows wait longer for their views and reads. A dropped re
 
 `MixedLargeLoadIT` keeps its load, and now needs 30 successes (100 at full size) of seven kinds, and then a success of each kind alone. No statement was refused alone in
 these 13 runs. `MemoryReserveTest` has the new rules, and `PgConnectionTest.largeMessageLiesInAnArrayOfAboutItsSize` the array.
+
+## Heavier mixes
+
+These ran on three nodes of 1g after [the projectors' wide rows](views-blocked-by-data.md) were counted, once each. Besides most kinds of the test, they had `COPY` in both
+directions, held cursors, pipelines, large literals and updates, and joins, sorts and aggregates of rows of 16 MB. None ended a node, so nothing was changed.
+The limit is still not strict. `InputBuffer` counts large and unprocessed input, and `DeferredReplies` allows only 64 undo actions beyond its replies.
+
+| Load | Seconds | Successes | Most live after a full collection, MiB |
+| --- | --- | --- | --- |
+| 110 sessions of 23 kinds | 50 | 136 | 326 |
+| 55 such sessions, all on one node | 35 | 104 | 281 |
+| 48 sessions of scans, view reads, `verify` and rebuilds | 25 | 416 | 198 |

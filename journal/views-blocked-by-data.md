@@ -53,6 +53,7 @@ step and demands the frame when it needs it, and demanded frames are admitted on
 Rejected: holding the computation's reservation until the stage has dropped its rows, because the stage's next computation would wait for it.
 
 **Cost.** While two or more stages hold over 60 MiB on a node of 1g, all other views of their event loop wait. A refused frame is sent twice.
+With two partitions and three rows, the test took 184 s in its only run on a shared machine, against 43 s for a script, and the cause was not found.
 
 **Tests.** `ManyWideViewsIT`, and in `ProjectorLimitsTest` `stagesWithWideRowsWaitForEachOther`, `stagesFailWhenTheirWaitingRowsExceedTheLimit` and
 `exchangesOfWideRowsStayExactOnAFaultyNetwork`.
