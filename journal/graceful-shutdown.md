@@ -40,3 +40,16 @@ In the 9.7 s run the machine's load average reached 40. Writes kept completing, 
 shard order, which would starve the last shards, but 768 write connections on three cores still gave 5.5 s, against 2.5 s with 48. We lost that run's
 node logs, so we looked for a stalled shard in the simulator instead. Over 40 seeds with network delays of up to 5 to 200 ms, the slowest request took
 9 to 22 times the largest delay. Three seeds, all above 180 ms, had a transaction that outlasted the 0.5 s wait and got `40001`.
+
+## A later measurement
+
+Three nodes of 1g were restarted nine times in each run, each as soon as the previous one was ready, on a shared machine.
+
+| Load | Slowest write | Errors |
+| --- | --- | --- |
+| 24 writers on all cores | 0.5 s | None |
+| The benchmark at 4,000 operations per second with 48 write connections, sharing four cores with the nodes | 2.5 s | None |
+| The same with 768 write connections | 10.9 s | One `40001`, and one connection that a stopping node closed (`08006`) |
+
+The stall of 9.7 s did not recur. The delay grows with the load on the cores, which fits the cause above, but these runs were not profiled and nothing was changed.
+No test shows it, because it needs real compilers and an assertion on elapsed time.
