@@ -51,5 +51,6 @@ Three nodes of 1g were restarted nine times in each run, each as soon as the pre
 | The benchmark at 4,000 operations per second with 48 write connections, sharing four cores with the nodes | 2.5 s | None |
 | The same with 768 write connections | 10.9 s | One `40001`, and one connection that a stopping node closed (`08006`) |
 
-The stall of 9.7 s did not recur. The delay grows with the load on the cores, which fits the cause above, but these runs were not profiled and nothing was changed.
+So the stall still occurs with many connections on busy cores. The benchmark's times include its own queue; in that run the slowest write of six
+separate sessions on the other nodes took 2.8 s. The delay grows with the load on the cores, which fits the cause above, but these runs were not profiled and nothing was changed.
 No test shows it, because it needs real compilers and an assertion on elapsed time.
