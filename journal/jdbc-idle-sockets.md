@@ -22,3 +22,9 @@ One round trip after 0.5 s without a statement on that socket.
 ## Test
 
 `DriverSessionIT.idleConnectionsSurviveARestartOfAllNodes`.
+
+## Plain batches
+
+An independent model tester of the clients noted that the batch of a plain statement skipped the validation, because the driver did not record it
+and could not move it. After a restart it got `08007` although nothing had been sent. Such batches are now recorded, and a statement that still cannot
+move is validated too, and gets `08006`. The same test covers the batch.

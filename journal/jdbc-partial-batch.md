@@ -18,6 +18,11 @@ An independent model tester broke the first version. Under `per_key`, the block 
 deadlocked, and it limited a batch to 10,000 values. Such batches are left to pgjdbc again, and a long one can divide one value's rows. The
 driver's regular expressions also took a leading comment or a literal such as `'; end'` for other SQL; it now asks pgjdbc's parser.
 
+Under `per_key`, the driver now tries a batch of 256 to 1,024 rows in a block with `single_key`, and after `25000` rolls back and sends it as
+before. That makes a batch of one value atomic, and costs a batch of several values three round trips. Several values remain unfixed: a value's lock
+would have to outlast the Sync while the batch takes other locks, which is the deadlock above, and sorting by value would put children before
+parents. The driver does not record longer batches, so it cannot send them twice.
+
 Stock pgjdbc has no fix on the server: its messages for a divided batch equal those for two batches, and the first must be answered as
 committed before the second arrives.
 
@@ -27,4 +32,5 @@ One more round trip per batch, during which its locks are held. The limits of a 
 
 ## Test
 
-`DriverSessionIT.failedAutoCommitBatchLeavesNoRow`, `perKeyBatchMayHaveMoreValuesThanATransaction`, and the expected failure `stockDriverBatchLeavesNoRow`.
+`DriverSessionIT.failedAutoCommitBatchLeavesNoRow`, `failedPerKeyBatchLeavesNoPartOfAValue`, `perKeyBatchRunsEachStatementOnce`,
+`perKeyBatchMayHaveMoreValuesThanATransaction`, and the expected failure `stockDriverBatchLeavesNoRow`.

@@ -12,7 +12,7 @@ another one.
 
 ## Fix
 
-Every `08007` closes the connection.
+Every `08007` closes the connection. The first version missed those of the `COPY` API and of updatable result sets.
 
 The same tester found two small faults, fixed here too: an empty batch started a transaction, and a `SELECT` after a comment was not
 repeated.
@@ -23,4 +23,4 @@ A bulk write that fails with `08007` after a partial commit closes its connectio
 
 ## Test
 
-`DriverSessionIT.unknownOutcomeFromANodeClosesTheConnection` and `emptyBatchStartsNoTransaction`.
+`DriverSessionIT.unknownOutcomeFromANodeClosesTheConnection`, `unknownOutcomeOfACopyOrARowUpdateClosesTheConnection` and `emptyBatchStartsNoTransaction`.

@@ -18,8 +18,8 @@ does not cover the first.
 
 ## Cost
 
-About 60 bytes after each commit of a session that has set a token. Against older nodes, the new driver does not share a write from SQL that
-also sets a token.
+About 60 bytes after each commit of a session that has set a token. Against older nodes, the new driver did not share a write from SQL that
+also sets a token. So a node now reports the parameter when the first token is set, and the driver refuses one that does not (`08004`).
 
 ## Test
 

@@ -1,5 +1,7 @@
 package io.lockstep.jdbc;
 
+import com.google.common.base.Strings;
+import org.jspecify.annotations.Nullable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -10,6 +12,12 @@ import org.postgresql.core.SqlCommandType;
 
 /** Runs an auto-commit batch as one transaction. pgjdbc alone would commit a part of it with each Sync that it inserts. */
 final class AtomicBatch {
+    /** pgjdbc divides every longer batch. */
+    static final int MAX_UNDIVIDED_SIZE = 255;
+
+    /** The SQLSTATEs that a batch may get only because it runs in a block, or without {@code per_key}. */
+    private static final Set<String> PER_KEY_STATES = Set.of("25000", "0A000", "54000", "40P01");
+
     private static final Set<SqlCommandType> ROW_COMMANDS = EnumSet.of(
             SqlCommandType.INSERT,
             SqlCommandType.UPDATE,
@@ -34,9 +42,30 @@ final class AtomicBatch {
 
     /** {@code connection} must be in auto-commit mode, and outside of a transaction. */
     static Object execute(Connection connection, Statement statement, Invocation call) throws SQLException {
+        return execute(connection, statement, call, /* requiresOneKey= */ false);
+    }
+
+    /** Like {@link #execute}, under {@code per_key}. Returns null, having committed nothing, if the batch may need that setting. */
+    static @Nullable Object tryExecuteUnderOneKey(Connection connection, Statement statement, Invocation call) throws SQLException {
+        try {
+            return execute(connection, statement, call, /* requiresOneKey= */ true);
+        } catch (SQLException failure) {
+            if (connection.isClosed() || !PER_KEY_STATES.contains(Strings.nullToEmpty(failure.getSQLState()))) {
+                throw failure;
+            }
+            return null;
+        }
+    }
+
+    private static Object execute(Connection connection, Statement statement, Invocation call, boolean requiresOneKey) throws SQLException {
         connection.setAutoCommit(false);
         boolean isCommitted = false;
         try {
+            if (requiresOneKey) {
+                try (Statement setting = connection.createStatement()) {
+                    setting.execute("SET LOCAL lockstep.atomicity = 'single_key'");
+                }
+            }
             Object updateCounts = call.applyTo(statement);
             connection.commit();
             isCommitted = true;

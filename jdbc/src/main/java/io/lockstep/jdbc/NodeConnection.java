@@ -50,6 +50,20 @@ final class NodeConnection {
         this.driverToken = driverToken;
     }
 
+    /** Refuses a node of an earlier release, some of whose commits would be missing from the driver's token. */
+    void enableCommitReports() throws SQLException {
+        setParameter(TOKEN_PARAMETER, "");
+        String commitText = connection.getParameterStatus(COMMIT_TOKEN_PARAMETER);
+        if (commitText == null) {
+            throw new SQLException(
+                    "the node at " + address + " does not report " + COMMIT_TOKEN_PARAMETER + "; upgrade the nodes before the driver",
+                    "08004");
+        }
+        synchronized (this) {
+            reportedCommitText = commitText;
+        }
+    }
+
     boolean isInTransaction() {
         return connection.getTransactionState() != TransactionState.IDLE;
     }

@@ -123,9 +123,13 @@ final class NodeConnections {
 
     /** A write whose outcome a node does not know could still commit after later ones that are routed elsewhere. */
     void closeIfOutcomeUnknown(SQLException failure) throws SQLException {
-        if ("08007".equals(failure.getSQLState())) {
+        if (isOutcomeUnknown(failure)) {
             closeAll();
         }
+    }
+
+    static boolean isOutcomeUnknown(SQLException failure) {
+        return "08007".equals(failure.getSQLState());
     }
 
     /** Closes the JDBC connection between two transactions if its URL now leads to another cluster. */
@@ -235,8 +239,7 @@ final class NodeConnections {
                     address, SessionToken.decode(opened.getReportedToken()).clusterId())) {
                 throw new SQLException("the node at " + address + " belongs to another cluster", "08001");
             }
-            // Makes the server report commits.
-            opened.setParameter(NodeConnection.TOKEN_PARAMETER, "");
+            opened.enableCommitReports();
             opened.collectToken();
             connections.put(address, opened);
             return opened;

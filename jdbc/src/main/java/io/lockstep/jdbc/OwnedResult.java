@@ -1,5 +1,6 @@
 package io.lockstep.jdbc;
 
+import org.postgresql.copy.CopyIn;
 import com.google.common.reflect.AbstractInvocationHandler;
 import com.google.common.reflect.Reflection;
 import java.lang.reflect.Method;
@@ -10,7 +11,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
 
-/** Wraps a result set or the metadata, so that it leads back to this driver's objects, which send the token, and not pgjdbc's. */
+/**
+ * Wraps a result set, a {@code COPY} or the metadata, so that it leads back to this driver's objects, which send the token, and not
+ * pgjdbc's.
+ */
 final class OwnedResult extends AbstractInvocationHandler {
     private final Object target;
     private final Connection connection;
@@ -27,6 +31,9 @@ final class OwnedResult extends AbstractInvocationHandler {
         if (result instanceof ResultSet) {
             return Reflection.newProxy(ResultSet.class, new OwnedResult(result, connection, statement));
         }
+        if (result instanceof CopyIn) {
+            return Reflection.newProxy(CopyIn.class, new OwnedResult(result, connection, null));
+        }
         return result instanceof DatabaseMetaData
                 ? Reflection.newProxy(DatabaseMetaData.class, new OwnedResult(result, connection, null))
                 : result;
@@ -37,7 +44,7 @@ final class OwnedResult extends AbstractInvocationHandler {
             throws SQLException {
         var call = new Invocation(method, arguments);
         // Also for the calls that are answered below, because pgjdbc checks that the target is open.
-        Object result = call.applyTo(target);
+        Object result = applyCall(call);
         Class<?> resultType = method.getReturnType();
         if (resultType == Statement.class) {
             return statement;
@@ -49,5 +56,17 @@ final class OwnedResult extends AbstractInvocationHandler {
             return proxy;
         }
         return resultType == ResultSet.class ? wrap(result, connection, null) : result;
+    }
+
+    /** {@code updateRow} and {@code endCopy} commit, and a write with an unknown outcome could follow the connection's later ones. */
+    private Object applyCall(Invocation call) throws SQLException {
+        try {
+            return call.applyTo(target);
+        } catch (SQLException failure) {
+            if (NodeConnections.isOutcomeUnknown(failure)) {
+                connection.close();
+            }
+            throw failure;
+        }
     }
 }

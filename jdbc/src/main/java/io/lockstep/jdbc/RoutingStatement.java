@@ -179,16 +179,29 @@ final class RoutingStatement extends AbstractInvocationHandler {
                 && !batchNeedsAutoCommit
                 && (recording.getSql().isEmpty() || AtomicBatch.accepts(recording.getSql()))
                 // pgjdbc would begin a read-only transaction, although it permits writes in auto-commit mode.
-                && !node.connection.isReadOnly()
-                // A block would commit its values separately too, but limit their count and deadlock on their locks.
-                && !node.isPerKey();
+                && !node.connection.isReadOnly();
+    }
+
+    /** Under {@code per_key}, a block would commit several values separately too, but limit their count and deadlock on their locks. */
+    private Object executeAtomicBatch(NodeConnection node, Invocation call) throws SQLException {
+        if (!node.isPerKey()) {
+            return AtomicBatch.execute(node.connection, current, call);
+        }
+        if (recording.getBatchSize() > AtomicBatch.MAX_UNDIVIDED_SIZE && recording.isRepeatable()) {
+            Object updateCounts = AtomicBatch.tryExecuteUnderOneKey(node.connection, current, call);
+            if (updateCounts != null) {
+                return updateCounts;
+            }
+            switchTo(recording.createOn(node.connection));
+        }
+        return call.applyTo(current);
     }
 
     private Object execute(Invocation call) throws SQLException {
         String sql = call.arguments().length > 0 ? (String) call.arguments()[0] : recording.getSql();
         boolean isStateless = connections.canRoute();
         boolean isRoutable =
-                isStateless && call.arguments().length == 0 && recording.isRepeatable() && !recording.isUpdatable();
+                isStateless && !recording.getSql().isEmpty() && call.arguments().length == 0 && recording.isRepeatable() && !recording.isUpdatable();
         Route route = isRoutable ? topology.findRoute(sql).orElse(null) : null;
         for (int attempt = 1; ; attempt++) {
             NodeConnection node = isStateless ? selectValidNode(route) : baseNode;
@@ -253,10 +266,14 @@ final class RoutingStatement extends AbstractInvocationHandler {
     /** Each further round has dropped a broken socket, and a new one needs no validation. */
     private NodeConnection selectValidNode(@Nullable Route route) throws SQLException {
         NodeConnection node = selectNode(route);
-        while (recording.isRepeatable() && !node.validateIfIdle()) {
+        while (!node.validateIfIdle()) {
             if (!connections.recoverFrom(node)) {
                 throw new SQLException(
                         "lost the connection to " + node.address + ", and no other node accepts one", "08006");
+            }
+            if (!recording.isRepeatable()) {
+                throw new SQLException(
+                        "lost the connection to " + node.address + " before the statement was sent; create it again", "08006");
             }
             node = selectNode(route);
         }
@@ -303,7 +320,7 @@ final class RoutingStatement extends AbstractInvocationHandler {
             switchTo(node.equals(baseNode) ? base : recording.createOn(node.connection));
             tokenBeforeAttempt = node.getReportedToken();
             return needsAtomicBatch(node, call)
-                    ? AtomicBatch.execute(node.connection, current, call)
+                    ? executeAtomicBatch(node, call)
                     : call.applyTo(current);
         } finally {
             // Only SQL that has passed this test gets a route.

@@ -28,6 +28,8 @@ final class StatementRecording {
     private final Map<String, Invocation> options = new LinkedHashMap<>();
     private final Map<Integer, Invocation> parameters = new HashMap<>();
     private final List<Map<Integer, Invocation>> batchRows = new ArrayList<>();
+    /** The calls of {@code addBatch} on a plain statement. */
+    private final List<Invocation> batchStatements = new ArrayList<>();
     /** The parameters whose recorded value may differ from the one that was set, such as a stream. */
     private final BitSet unstableParameters = new BitSet();
 
@@ -58,6 +60,7 @@ final class StatementRecording {
             recordBatchRow(call);
         } else if (call.getName().endsWith("Batch")) {
             batchRows.clear();
+            batchStatements.clear();
             batchSize = 0;
             hasUnrecordedBatch = false;
         } else if (call.getName().startsWith("set") && call.method().getDeclaringClass() == PreparedStatement.class) {
@@ -121,15 +124,22 @@ final class StatementRecording {
             bindParameters(statement, row, parameterShift);
             ((PreparedStatement) statement).addBatch();
         }
+        for (Invocation addition : batchStatements) {
+            addition.applyTo(statement);
+        }
         bindParameters(statement, parameters, parameterShift);
         return statement;
     }
 
     private void recordBatchRow(Invocation call) {
         batchSize++;
-        hasUnrecordedBatch |=
-                call.arguments().length > 0 || batchRows.size() == MAX_BATCH_ROWS || !unstableParameters.isEmpty();
-        if (!hasUnrecordedBatch) {
+        hasUnrecordedBatch |= batchSize > MAX_BATCH_ROWS || !unstableParameters.isEmpty();
+        if (hasUnrecordedBatch) {
+            return;
+        }
+        if (call.arguments().length > 0) {
+            batchStatements.add(call);
+        } else {
             batchRows.add(Map.copyOf(parameters));
         }
     }

@@ -32,7 +32,7 @@ final class UnwrappedConnection extends AbstractInvocationHandler {
         // After a failover, this is another socket than the one that was unwrapped.
         connections.getPrimary().markExposed();
         return switch (method.getName()) {
-            case "getCopyAPI" -> new TokenCopyManager(connections.getPrimary());
+            case "getCopyAPI" -> new TokenCopyManager(owner, connections.getPrimary());
             case "getParameterStatus" -> collectStatuses().get(String.valueOf(arguments[0]));
             case "getParameterStatuses" -> collectStatuses();
             default -> call.applyTo(connections.getPrimary().connection);
@@ -49,17 +49,19 @@ final class UnwrappedConnection extends AbstractInvocationHandler {
 
     /** pgjdbc's other overloads start their {@code COPY} through these two. */
     private static final class TokenCopyManager extends CopyManager {
+        private final Connection owner;
         private final NodeConnection node;
 
-        TokenCopyManager(NodeConnection node) throws SQLException {
+        TokenCopyManager(Connection owner, NodeConnection node) throws SQLException {
             super(node.connection);
+            this.owner = owner;
             this.node = node;
         }
 
         @Override
         public CopyIn copyIn(String sql) throws SQLException {
             sendToken();
-            return super.copyIn(sql);
+            return (CopyIn) OwnedResult.wrap(super.copyIn(sql), owner, null);
         }
 
         @Override

@@ -32,7 +32,9 @@ public final class SessionToken {
     /** Covers the connection's own commits, so that a driver can share them apart from a token that its application sets. */
     private final Token commitToken = new Token();
 
-    private boolean hasUnreportedCommit;
+    /** Initially true, because a driver recognizes this release by the first report. */
+    private boolean hasUnreportedCommit = true;
+
     private boolean hasMergedToken;
 
     /** The newest cut that the session has from another node. It may have a schema that this node lacks. */

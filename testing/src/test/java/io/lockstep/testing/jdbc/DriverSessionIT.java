@@ -1,5 +1,8 @@
 package io.lockstep.testing.jdbc;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.concurrent.CompletableFuture;
+import org.postgresql.copy.CopyIn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -149,6 +152,55 @@ class DriverSessionIT {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, true", "1, false", "2, true"})
+    void failedPerKeyBatchLeavesNoPartOfAValue(int valueCount, boolean isPrepared) throws Exception {
+        String table = "entries_" + ORDER_IDS.incrementAndGet();
+        cluster.execute("CREATE TABLE " + table + " (k int, i int CHECK (i < 300), PRIMARY KEY (k, i))");
+        String sql = "INSERT INTO " + table + " VALUES (? % " + valueCount + ", ?)";
+        try (Connection connection = connect(cluster);
+                Statement batch = isPrepared ? connection.prepareStatement(sql) : connection.createStatement()) {
+            new SqlSession(connection).execute("SET lockstep.atomicity = 'per_key'");
+            for (int i = 1; i <= 300; i++) {
+                if (batch instanceof PreparedStatement insert) {
+                    insert.setInt(1, i);
+                    insert.setInt(2, i);
+                    insert.addBatch();
+                } else {
+                    batch.addBatch(sql.replace("?", Integer.toString(i)));
+                }
+            }
+            assertThatThrownBy(batch::executeBatch).hasMessageContaining("violates check constraint");
+            assertThat(queryValue(connection, "SHOW lockstep.atomicity")).isEqualTo("per_key");
+            String rowCount = queryValue(connection, "SELECT count(*) FROM " + table + " WHERE k = 0");
+
+            if (valueCount > 1) {
+                knownBug.expectFailure("but was: \"127\"");
+            }
+            assertThat(rowCount).isEqualTo("0");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 300})
+    void perKeyBatchRunsEachStatementOnce(int valueCount) throws Exception {
+        String table = "counters_" + ORDER_IDS.incrementAndGet();
+        cluster.execute("CREATE TABLE " + table + " (k int PRIMARY KEY, n int)");
+        try (Connection connection = connect(cluster);
+                PreparedStatement upsert = connection.prepareStatement(
+                        "INSERT INTO " + table + " AS c VALUES (?, 1) ON CONFLICT (k) DO UPDATE SET n = c.n + 1")) {
+            new SqlSession(connection).execute("SET lockstep.atomicity = 'per_key'");
+            for (int i = 0; i < 600; i++) {
+                upsert.setInt(1, i < 300 ? 0 : i % valueCount);
+                upsert.addBatch();
+            }
+
+            assertThat(upsert.executeBatch()).hasSize(600).containsOnly(1);
+            assertThat(upsert.executeBatch()).isEmpty();
+            assertThat(queryValue(connection, "SELECT sum(n) FROM " + table)).isEqualTo("600");
+        }
+    }
+
     @Test
     void stockDriverBatchLeavesNoRow() throws Exception {
         cluster.execute("CREATE TABLE parts (k int, i int CHECK (i < 300), PRIMARY KEY (k, i))");
@@ -201,7 +253,9 @@ class DriverSessionIT {
     void idleConnectionsSurviveARestartOfAllNodes() throws Exception {
         try (TestCluster ownCluster = TestCluster.start();
                 Connection writer = connect(ownCluster);
-                Connection reader = connect(ownCluster)) {
+                Connection reader = connect(ownCluster);
+                Connection batcher = connect(ownCluster);
+                Statement batch = batcher.createStatement()) {
             ownCluster.execute(SCHEMA);
             PGConnection unwrapped = writer.unwrap(PGConnection.class);
             OrderWriter inserter = createWriter("INSERT INTO orders VALUES (?)");
@@ -220,6 +274,35 @@ class DriverSessionIT {
                 assertThat(queryValue(reader, "SELECT count(*) FROM totals WHERE id = " + (id + 1)))
                         .isEqualTo("1");
             }
+            batch.addBatch("INSERT INTO orders VALUES (-1)");
+            batch.addBatch("DELETE FROM orders WHERE id = -1");
+            assertThat(batch.executeBatch()).containsExactly(1, 1);
+        }
+    }
+
+    @Test
+    void unknownOutcomeOfACopyOrARowUpdateClosesTheConnection() throws Exception {
+        try (TestCluster ownCluster = TestCluster.start("--shards=1");
+                Connection plain = ownCluster.connect(0)) {
+            ownCluster.execute(SCHEMA);
+            int leaderId = Integer.parseInt(queryValue(plain, "SELECT leader_node_id FROM lockstep.shards"));
+            Connection copier = connect(ownCluster, (leaderId + 1) % 3);
+            CopyIn copy = copier.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY orders FROM STDIN");
+            copy.writeToCopy(new byte[] {'1', '\n'}, 0, 2);
+            Connection updater = connect(ownCluster, (leaderId + 1) % 3);
+            ResultSet rows = updater.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE)
+                    .executeQuery("SELECT id FROM orders");
+            rows.moveToInsertRow();
+            rows.updateLong(1, 2);
+            List<Integer> otherNodeIds = List.of((leaderId + 2) % 3, leaderId);
+            otherNodeIds.forEach(nodeId -> ownCluster.sendSignal(nodeId, "STOP"));
+            CompletableFuture<SQLException> copyFailure = CompletableFuture.supplyAsync(
+                    () -> catchThrowableOfType(SQLException.class, copy::endCopy), Thread::startVirtualThread);
+            List<SQLException> failures = List.of(catchThrowableOfType(SQLException.class, rows::insertRow), copyFailure.get());
+            otherNodeIds.forEach(nodeId -> ownCluster.sendSignal(nodeId, "CONT"));
+
+            assertThat(failures).extracting(SQLException::getSQLState).containsOnly("08007");
+            assertThat(List.of(copier.isClosed(), updater.isClosed())).containsOnly(true);
         }
     }
 
