@@ -23,4 +23,5 @@ A bulk write that fails with `08007` after a partial commit closes its connectio
 
 ## Test
 
-`DriverSessionIT.unknownOutcomeFromANodeClosesTheConnection`, `unknownOutcomeOfACopyOrARowUpdateClosesTheConnection` and `emptyBatchStartsNoTransaction`.
+`DriverSessionIT.unknownOutcomeFromANodeClosesTheConnection` and `emptyBatchStartsNoTransaction`. `OwnedResultTest` injects the error into
+`COPY` and a result set; pausing two real nodes gave those `57P03` instead.

@@ -1,12 +1,12 @@
 package io.lockstep.jdbc;
 
 import com.google.common.base.Strings;
-import org.jspecify.annotations.Nullable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.EnumSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.core.Parser;
 import org.postgresql.core.SqlCommandType;
 
@@ -46,7 +46,8 @@ final class AtomicBatch {
     }
 
     /** Like {@link #execute}, under {@code per_key}. Returns null, having committed nothing, if the batch may need that setting. */
-    static @Nullable Object tryExecuteUnderOneKey(Connection connection, Statement statement, Invocation call) throws SQLException {
+    static @Nullable Object tryExecuteUnderOneKey(Connection connection, Statement statement, Invocation call)
+            throws SQLException {
         try {
             return execute(connection, statement, call, /* requiresOneKey= */ true);
         } catch (SQLException failure) {
@@ -57,7 +58,8 @@ final class AtomicBatch {
         }
     }
 
-    private static Object execute(Connection connection, Statement statement, Invocation call, boolean requiresOneKey) throws SQLException {
+    private static Object execute(Connection connection, Statement statement, Invocation call, boolean requiresOneKey)
+            throws SQLException {
         connection.setAutoCommit(false);
         boolean isCommitted = false;
         try {

@@ -56,7 +56,8 @@ final class NodeConnection {
         String commitText = connection.getParameterStatus(COMMIT_TOKEN_PARAMETER);
         if (commitText == null) {
             throw new SQLException(
-                    "the node at " + address + " does not report " + COMMIT_TOKEN_PARAMETER + "; upgrade the nodes before the driver",
+                    "the node at " + address + " does not report " + COMMIT_TOKEN_PARAMETER
+                            + "; upgrade the nodes before the driver",
                     "08004");
         }
         synchronized (this) {

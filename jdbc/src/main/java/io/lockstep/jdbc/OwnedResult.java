@@ -1,6 +1,5 @@
 package io.lockstep.jdbc;
 
-import org.postgresql.copy.CopyIn;
 import com.google.common.reflect.AbstractInvocationHandler;
 import com.google.common.reflect.Reflection;
 import java.lang.reflect.Method;
@@ -10,6 +9,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.copy.CopyIn;
 
 /**
  * Wraps a result set, a {@code COPY} or the metadata, so that it leads back to this driver's objects, which send the token, and not

@@ -200,8 +200,11 @@ final class RoutingStatement extends AbstractInvocationHandler {
     private Object execute(Invocation call) throws SQLException {
         String sql = call.arguments().length > 0 ? (String) call.arguments()[0] : recording.getSql();
         boolean isStateless = connections.canRoute();
-        boolean isRoutable =
-                isStateless && !recording.getSql().isEmpty() && call.arguments().length == 0 && recording.isRepeatable() && !recording.isUpdatable();
+        boolean isRoutable = isStateless
+                && !recording.getSql().isEmpty()
+                && call.arguments().length == 0
+                && recording.isRepeatable()
+                && !recording.isUpdatable();
         Route route = isRoutable ? topology.findRoute(sql).orElse(null) : null;
         for (int attempt = 1; ; attempt++) {
             NodeConnection node = isStateless ? selectValidNode(route) : baseNode;
@@ -273,7 +276,8 @@ final class RoutingStatement extends AbstractInvocationHandler {
             }
             if (!recording.isRepeatable()) {
                 throw new SQLException(
-                        "lost the connection to " + node.address + " before the statement was sent; create it again", "08006");
+                        "lost the connection to " + node.address + " before the statement was sent; create it again",
+                        "08006");
             }
             node = selectNode(route);
         }
@@ -319,9 +323,7 @@ final class RoutingStatement extends AbstractInvocationHandler {
             }
             switchTo(node.equals(baseNode) ? base : recording.createOn(node.connection));
             tokenBeforeAttempt = node.getReportedToken();
-            return needsAtomicBatch(node, call)
-                    ? executeAtomicBatch(node, call)
-                    : call.applyTo(current);
+            return needsAtomicBatch(node, call) ? executeAtomicBatch(node, call) : call.applyTo(current);
         } finally {
             // Only SQL that has passed this test gets a route.
             if (!hasRoute) {

@@ -8,6 +8,7 @@ import io.lockstep.sql.function.CastRules;
 import io.lockstep.sql.function.Casts;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.function.Volatility;
+import io.lockstep.sql.type.ArrayText;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
 import java.util.EnumSet;
@@ -75,7 +76,23 @@ final class TypeCoercer {
         return createCast(expression, target, isExplicit);
     }
 
-    private Expression createCast(Expression expression, SqlType target, boolean isExplicit) {
+    /** A cast has no signature that could carry a revision, so its operand carries that of the cast from text to an array. */
+    private Expression quoteBlankElement(Expression operand, SqlType target) {
+        if (!target.isArray() || featureVersion < FeatureVersion.CORRECTED_FUNCTIONS) {
+            return operand;
+        }
+        if (operand instanceof Expression.Literal literal) {
+            return literal.value() instanceof String text
+                    ? new Expression.Literal(ArrayText.quoteBlankElement(text), literal.type())
+                    : operand;
+        }
+        return operand.type().isString()
+                ? new Expression.Call("lockstep.quote_blank_element(text)", List.of(operand), SqlType.TEXT)
+                : operand;
+    }
+
+    private Expression createCast(Expression operand, SqlType target, boolean isExplicit) {
+        Expression expression = quoteBlankElement(operand, target);
         if (expression instanceof Expression.Literal literal) {
             return coerceLiteral(literal, target, isExplicit);
         }

@@ -1,5 +1,6 @@
 package io.lockstep.sql.function;
 
+import io.lockstep.sql.type.ArrayText;
 import io.lockstep.sql.type.Series;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TextFormat;
@@ -26,6 +27,7 @@ final class ArrayFunctions {
     private ArrayFunctions() {}
 
     static void define(FunctionDefinitions functions) {
+        functions.addUnary("lockstep.quote_blank_element(text): text", ArrayText::quoteBlankElement);
         for (TypeKind kind : TypeKind.values()) {
             if (kind.category() == 'A') {
                 defineAccessors(functions, kind.catalogName(), SqlType.of(kind).elementType(), 0);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.type.ArrayText;
 import io.lockstep.sql.type.DateTimes;
 import io.lockstep.sql.type.Jsonb;
 import io.lockstep.sql.type.Numerics;
@@ -33,8 +34,10 @@ public final class Casts {
         if (target.isArray() && source.isString()) {
             SqlType parsed = target.withoutTypmod().withPadding();
             Converter converter = createConverter(parsed, target, isExplicit);
-            return (value, context) ->
-                    converter.convert(TextFormat.parse((String) value, parsed, context.getTimeZone()), context);
+            // Plans of feature version 1 drop a blank element. Later ones quote it first.
+            return (value, context) -> ArrayText.hasBlankElement((String) value)
+                    ? List.of()
+                    : converter.convert(TextFormat.parse((String) value, parsed, context.getTimeZone()), context);
         }
         if (target.isArray()) {
             Converter converter = createConverter(source.elementType(), target.elementType(), isExplicit);

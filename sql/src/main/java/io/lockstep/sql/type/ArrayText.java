@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The text format of one-dimensional arrays, such as <code>{1,"a b",NULL}</code>. */
-final class ArrayText {
+public final class ArrayText {
     private static final CharMatcher WHITESPACE = CharMatcher.anyOf(" \t\n\r\f\u000b");
     private static final CharMatcher NEEDS_QUOTES =
             CharMatcher.anyOf("{},\"\\").or(WHITESPACE).precomputed();
@@ -26,6 +26,23 @@ final class ArrayText {
     private static final int UNITS_PER_ELEMENT = 200;
 
     private ArrayText() {}
+
+    /** Returns whether the only element of {@code input} is unquoted, and has only spaces that the format does not skip, such as U+3000. */
+    public static boolean hasBlankElement(String input) {
+        String text = input.trim();
+        if (!text.startsWith("{") || !text.endsWith("}")) {
+            return false;
+        }
+        String body = text.substring(1, text.length() - 1);
+        return body.isBlank() && !WHITESPACE.matchesAllOf(body);
+    }
+
+    /** Returns {@code input}, with its element in quotes if it {@link #hasBlankElement}. */
+    public static String quoteBlankElement(String input) {
+        return hasBlankElement(input)
+                ? "{\"" + WHITESPACE.trimFrom(input.substring(input.indexOf('{') + 1, input.lastIndexOf('}'))) + "\"}"
+                : input;
+    }
 
     static List<@Nullable Object> parse(String input, SqlType elementType, Function<String, Object> elementParser) {
         String text = input.trim();

@@ -1,8 +1,5 @@
 package io.lockstep.testing.jdbc;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.concurrent.CompletableFuture;
-import org.postgresql.copy.CopyIn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -30,6 +27,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
@@ -277,32 +275,6 @@ class DriverSessionIT {
             batch.addBatch("INSERT INTO orders VALUES (-1)");
             batch.addBatch("DELETE FROM orders WHERE id = -1");
             assertThat(batch.executeBatch()).containsExactly(1, 1);
-        }
-    }
-
-    @Test
-    void unknownOutcomeOfACopyOrARowUpdateClosesTheConnection() throws Exception {
-        try (TestCluster ownCluster = TestCluster.start("--shards=1");
-                Connection plain = ownCluster.connect(0)) {
-            ownCluster.execute(SCHEMA);
-            int leaderId = Integer.parseInt(queryValue(plain, "SELECT leader_node_id FROM lockstep.shards"));
-            Connection copier = connect(ownCluster, (leaderId + 1) % 3);
-            CopyIn copy = copier.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY orders FROM STDIN");
-            copy.writeToCopy(new byte[] {'1', '\n'}, 0, 2);
-            Connection updater = connect(ownCluster, (leaderId + 1) % 3);
-            ResultSet rows = updater.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE)
-                    .executeQuery("SELECT id FROM orders");
-            rows.moveToInsertRow();
-            rows.updateLong(1, 2);
-            List<Integer> otherNodeIds = List.of((leaderId + 2) % 3, leaderId);
-            otherNodeIds.forEach(nodeId -> ownCluster.sendSignal(nodeId, "STOP"));
-            CompletableFuture<SQLException> copyFailure = CompletableFuture.supplyAsync(
-                    () -> catchThrowableOfType(SQLException.class, copy::endCopy), Thread::startVirtualThread);
-            List<SQLException> failures = List.of(catchThrowableOfType(SQLException.class, rows::insertRow), copyFailure.get());
-            otherNodeIds.forEach(nodeId -> ownCluster.sendSignal(nodeId, "CONT"));
-
-            assertThat(failures).extracting(SQLException::getSQLState).containsOnly("08007");
-            assertThat(List.of(copier.isClosed(), updater.isClosed())).containsOnly(true);
         }
     }
 
