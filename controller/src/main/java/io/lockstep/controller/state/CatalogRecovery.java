@@ -1,11 +1,18 @@
 package io.lockstep.controller.state;
 
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.replication.LogPosition;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.CatalogUndo;
+import io.lockstep.sql.catalog.CheckConstraint;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Table;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,6 +22,9 @@ import org.slf4j.LoggerFactory;
  */
 final class CatalogRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogRecovery.class);
+
+    /** {@code isSuperseded} says that the shard's best log is known to be as recent as the recovered catalog. */
+    private record ShardSchema(StoredSchema stored, boolean isSuperseded) {}
 
     private CatalogRecovery() {}
 
@@ -32,10 +42,22 @@ final class CatalogRecovery {
                         .filter(change ->
                                 isLogCurrent && state.ledger().find(LedgerRecord.Build.class, change.key()) == null)
                         .toList();
-        List<StoredSchema> schemas = survivors.listSchemasOfBestLogs();
+        Set<ShardSchema> schemas = new LinkedHashSet<>();
+        for (int shardId = 0; shardId < state.metadata().shardCount(); shardId++) {
+            StoredSchema schema = survivors.findSchemaOfBestLog(shardId).orElse(null);
+            if (schema != null) {
+                // A rollback of the upgrade runs a release that leaves the schema files as they are.
+                boolean mayBeOutdated = schema.catalog().featureVersion() < FeatureVersion.CATALOG_BEFORE_ROWS;
+                schemas.add(new ShardSchema(
+                        schema,
+                        mayBeOutdated
+                                && isLogCurrent
+                                && hasReachedCatalog(state, shardId, survivors.getBestPosition(shardId))));
+            }
+        }
         List<CatalogObject> weakenedTables = new ArrayList<>();
         for (Table table : catalog.tables()) {
-            Table weakened = removeUncheckedConstraints(table, tentativeChanges, schemas);
+            Table weakened = removeUncheckedConstraints(catalog, table, tentativeChanges, schemas);
             if (!weakened.equals(table)) {
                 LOG.warn(
                         "The forced recovery removes {} from table {}, because its surviving rows were not checked against them",
@@ -47,8 +69,23 @@ final class CatalogRecovery {
         return catalog.withDefinitions(weakenedTables);
     }
 
+    /** Returns whether a log that ends at {@code position} has all entries of some cut with the logged catalog. */
+    private static boolean hasReachedCatalog(ControllerState state, int shardId, LogPosition position) {
+        Cut cut = state.cuts().latestCut();
+        while (cut != null && cut.catalogVersion() == state.metadata().catalog().version()) {
+            if (position.isAtLeast(new LogPosition(cut.term(shardId), cut.index(shardId)))) {
+                return cut.index(shardId) > 0;
+            }
+            cut = state.cuts().findCut(cut.number() - 1);
+        }
+        return false;
+    }
+
     private static Table removeUncheckedConstraints(
-            Table table, List<LedgerRecord.TentativeChange> tentativeChanges, List<StoredSchema> schemas) {
+            Catalog catalog,
+            Table table,
+            List<LedgerRecord.TentativeChange> tentativeChanges,
+            Set<ShardSchema> schemas) {
         Table result = table;
         for (LedgerRecord.TentativeChange change : tentativeChanges) {
             if (change.altersTable(table.id())) {
@@ -56,13 +93,38 @@ final class CatalogRecovery {
                         change.before().getTable(table.id()), change.after().getTable(table.id()), result);
             }
         }
-        for (StoredSchema schema : schemas) {
-            Table checked = schema.findCheckedTable(table.id());
-            if (checked != null && checked.revision() < table.revision()) {
-                result = CatalogUndo.removeAddedConstraints(checked, table, result);
+        for (ShardSchema schema : schemas) {
+            Table checked = schema.stored().findCheckedTable(table.id());
+            if (checked == null || checked.revision() >= table.revision()) {
+                continue;
+            }
+            if (!schema.isSuperseded()
+                    || StoredSchema.isPinned(catalog, table.id())
+                    || StoredSchema.isPinned(schema.stored().catalog(), table.id())) {
+                result = CatalogUndo.removeAddedConstraints(includeReboundChecks(checked, table), table, result);
             }
         }
         return result;
+    }
+
+    /** An upgrade or a wider column type binds a check again, which changes its condition and still admits the same rows. */
+    private static Table includeReboundChecks(Table checked, Table current) {
+        List<CheckConstraint> checks = new ArrayList<>(checked.checks());
+        current.checks().stream()
+                .filter(check -> check.source() != null
+                        && checked.checks().stream().anyMatch(other -> Objects.equals(other.source(), check.source())))
+                .forEach(checks::add);
+        return new Table(
+                checked.id(),
+                checked.storageId(),
+                checked.revision(),
+                checked.name(),
+                checked.columns(),
+                checked.primaryKeyName(),
+                checked.primaryKey(),
+                checks,
+                checked.foreignKeys(),
+                checked.localIndexes());
     }
 
     private static List<String> describeRemovals(Table table, Table weakened) {

@@ -39,7 +39,7 @@ public record StoredSchema(
         return new StoredSchema(next, checkedTables, callCounts);
     }
 
-    private static boolean isPinned(Catalog catalog, int tableId) {
+    static boolean isPinned(Catalog catalog, int tableId) {
         return catalog.tableLocks().stream()
                 .anyMatch(lock -> lock.pinnedIds().contains(tableId)
                         || (lock.undo() != null && lock.undo().changedIds().contains(tableId)));

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -82,19 +83,14 @@ public final class Survivors {
                 : catalogsByVersion.lastEntry().getValue();
     }
 
-    /** Returns, for each shard, the newest schema among the nodes with its best log. */
-    List<StoredSchema> listSchemasOfBestLogs() {
-        return positionsByGroupAndNodeId.rowMap().entrySet().stream()
-                .filter(group -> group.getKey() != GroupPlacement.CONTROLLER_GROUP_ID)
-                .flatMap(group ->
-                        Maps.filterValues(group.getValue(), getBestPosition(group.getKey())::equals).keySet().stream()
-                                .map(schemasByNodeId::get)
-                                .filter(Objects::nonNull)
-                                .max(Comparator.comparingLong(
-                                        schema -> schema.catalog().version()))
-                                .stream())
-                .distinct()
-                .toList();
+    /** Returns the newest schema among the nodes with the best log of {@code shardId}. */
+    Optional<StoredSchema> findSchemaOfBestLog(int shardId) {
+        return Maps.filterValues(positionsByGroupAndNodeId.row(shardId), getBestPosition(shardId)::equals)
+                .keySet()
+                .stream()
+                .map(schemasByNodeId::get)
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(schema -> schema.catalog().version()));
     }
 
     /** Returns the highest of {@code loggedCount} and the stored call counts of {@code sequenceId}. */

@@ -6,9 +6,11 @@ import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.simulation.SimulatedNetwork;
 import io.lockstep.sql.catalog.CatalogChange;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -225,6 +227,43 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
                     .isEqualTo(1);
         }
         assertThat(session.queryInt("SELECT sum(v) FROM lines")).isEqualTo(canFetchCatalog ? 400 : 200);
+    }
+
+    /** The release of feature version 1 neither updates nor deletes the schema files. */
+    @Test
+    void constraintAddedWhileTheUpgradeWasRolledBackStays() throws IOException {
+        createCluster(4, DEFAULT_SETTINGS, id -> id == DATA_NODE_ID ? DATA_ROLES : List.of(Role.CONTROLLER));
+        cluster.setFeatureVersions(new VersionRange(1, 1));
+        cluster.startNodesAndWait();
+        openSession(DATA_NODE_ID).execute("CREATE TABLE orders (id int PRIMARY KEY, amount int)");
+        moveSchemaFiles("", ".saved");
+        cluster.startNodesAndWait();
+        openSession(DATA_NODE_ID).execute("ALTER TABLE orders ADD CHECK (amount > 0)");
+        moveSchemaFiles(".saved", "");
+
+        assertThat(countChecks(forceRecovery())).isEqualTo(1);
+    }
+
+    @Test
+    void checkThatWasOnlyBoundAgainStays() {
+        startCluster(4, DEFAULT_SETTINGS, id -> id == 2 ? List.of(Role.CONTROLLER) : List.of(Role.values()));
+        ScriptedSession session = openSession(0);
+        session.execute("CREATE TABLE orders (id int PRIMARY KEY, amount int CHECK (amount + 1 > 0))");
+        runForSeconds(5);
+        simulation.node(DATA_NODE_ID).crash();
+        runForSeconds(10);
+        session.execute("ALTER TABLE orders ALTER amount TYPE bigint");
+        runForSeconds(5);
+
+        assertThat(countChecks(forceRecovery())).isEqualTo(1);
+    }
+
+    private void moveSchemaFiles(String sourceSuffix, String targetSuffix) throws IOException {
+        runForSeconds(2);
+        simulation.node(DATA_NODE_ID).kill();
+        for (String path : List.of("cluster/schema", "cluster/schema-changes")) {
+            simulation.node(DATA_NODE_ID).disk().rename(path + sourceSuffix, path + targetSuffix);
+        }
     }
 
     private static int countChecks(ScriptedSession session) {
