@@ -46,12 +46,16 @@ class ConcurrentLookupTest {
         long cut = tables.getPublishedCut();
         int missingCount = 0;
         for (long key = 1; key <= cut; key++) {
-            access.reset(tables.getBlockSource(), 1);
-            lookups.setKeys(new int[][] {{access.appendBytes(RowCodec.encode(new Object[] {key}))}}, 1, 1);
-            int noRow = access.appendBytes(new byte[1]);
+            int noRow;
+            // Like every reader, this one discards an attempt that has met a writer suspended during an edit.
+            do {
+                access.reset(tables.getBlockSource(), 1);
+                lookups.setKeys(new int[][] {{access.appendBytes(RowCodec.encode(new Object[] {key}))}}, 1, 1);
+                noRow = access.appendBytes(new byte[1]);
+                lookups.locateBuckets(table);
+                lookups.tryFindRows(table, cut, noRow);
+            } while (access.hasMissed());
             int[] rowOffsets = new int[1];
-            lookups.locateBuckets(table);
-            lookups.tryFindRows(table, cut, noRow);
             if (lookups.copyRowOffsets(0, rowOffsets, 0) == noRow) {
                 missingCount++;
             }
