@@ -25,6 +25,10 @@ node has stored that version, and then asks the leader to repeat it. A leader ho
 feed does not bring the version within 0.2 s copies the catalog from a peer (`CatalogExchange`), so it keeps replicating without the
 controller. Releases of feature version 1 cannot answer that request, so the rule starts with version 2.
 
+That pause exposed another bug. The 256 concurrent requests of one insert right after DDL all waited, exceeded the admission limit of a lane with little
+memory, and got `53000` (`SchemaIsolationSimulationTest.rolledBackPrimaryKeyLeavesNoRows`). Holding only commits did not help, because every statement
+waits for the log. The limit now has a minimum that fits one statement's requests.
+
 Definitions in every shard's log were rejected: the recovery would have to read unapplied log tails and open the state stores before it
 chooses a catalog. Detecting the gap afterwards was rejected too, because it cannot tell which tables the lost DDL changed.
 

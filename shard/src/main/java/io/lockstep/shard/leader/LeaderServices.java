@@ -25,6 +25,10 @@ public final class LeaderServices {
     private static final long MIN_PLAN_CACHE_BYTES = 1 << 20;
     private static final long MAX_PLAN_CACHE_BYTES = 64 << 20;
     private static final long MIN_RETAINED_RESULT_BYTES = 1 << 20;
+
+    /** Holds the 256 small requests that one statement has in flight, which all wait while the log pauses. */
+    private static final long MIN_ADMITTED_BYTES = 320 << 10;
+
     private static final int MAX_OFF_LOOP_REQUESTS = 4096;
     private static final int MAX_SPARE_COUNT = 16;
 
@@ -159,7 +163,7 @@ public final class LeaderServices {
 
     /** Large requests get half of the admission limit, so that a bulk load cannot exclude transactions. */
     boolean hasCapacity(ActiveRequest request) {
-        return activeRequestBytes < memoryBytes / (request.isLarge() ? 6 : 3)
+        return activeRequestBytes < (request.isLarge() ? memoryBytes / 6 : Math.max(memoryBytes / 3, MIN_ADMITTED_BYTES))
                 && offLoopRequestCount < MAX_OFF_LOOP_REQUESTS
                 && (!request.takesLocks()
                         || (replication.hasWriteCapacity() && smallRequestProposalBytes < memoryBytes / 3))
