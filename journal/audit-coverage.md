@@ -1,6 +1,6 @@
 # The audit missed wrong index keys, cached values and disk copies
 
-**Found by** an independent tester of views (index keys), and by a review of this journal and the manual, which admitted the other two.
+**Found by** an independent model tester of views (index keys), and by a review of this journal and the manual, which admitted the other two.
 
 **Symptom.** After one flipped bit in a stored index key, a replica returned no row for `customer-2` and two for `customer-3`, and
 `lockstep verify` exited with 0. A wrong cached value was discarded by the next pass without a report. A wrong disk copy of a block that

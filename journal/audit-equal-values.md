@@ -1,6 +1,6 @@
 # The audit discarded a correct view over 9.5 and 9.50
 
-**Found by** an independent tester of views.
+**Found by** an independent model tester of views.
 
 **Symptom.** With both `9.5` and `9.50` in a group, a view of `max(price)::text` was reported as different on every pass, and all its replicas
 were discarded each time.

@@ -1,6 +1,6 @@
 # All DDL failed after a forced recovery
 
-An independent tester of operations recovered one survivor of three nodes. Every schema change then failed with `08007`, even after two
+An independent model tester of operations recovered one survivor of three nodes. Every schema change then failed with `08007`, even after two
 nodes with new ids had joined.
 
 ## Cause

@@ -1,6 +1,6 @@
 # A failed query string kept its table and its rows
 
-Found in a review of the manual against the brief, and repeated by hand in psql.
+Found in a review of the manual against the specification, and reproduced in psql.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A lagging view stops when all replicas of a shard die
 
-**Found by** an independent tester of histories. **It remains open**, and `DegradedNodeSimulationTest.laggingViewAdvancesWithoutADeadShard` is its expected failure.
+**Found by** an independent model tester of histories. **It remains open**, and `DegradedNodeSimulationTest.laggingViewAdvancesWithoutADeadShard` is its expected failure.
 
 **Symptom.** A view lagged by 2 s when the three replicas of one shard were killed. Later writes to other shards did not appear in it, and reads with
 their tokens got `55P03`. It needs every replica of the shard to be down.

@@ -1,6 +1,6 @@
 # Three faults in how a feed starts
 
-**Found by** independent testers of the clients and by reviews of other fixes. `ChangeFeedSimulationTest` showed each before its fix.
+**Found by** independent model testers of the clients and by reviews of other fixes. `ChangeFeedSimulationTest` showed each before its fix.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # An open feed blocked a drain
 
-**Found by** an independent tester of operations.
+**Found by** an independent model tester of operations.
 
 **Symptom.** A drained node kept the role `projector` for as long as a feed was open, and `remove_node` was refused.
 

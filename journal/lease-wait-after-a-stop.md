@@ -1,6 +1,6 @@
 # A migration beside a node's stop failed other sessions' writes
 
-An independent tester of operations stopped a gateway, with `SIGKILL` or `SIGTERM`, and ran two `ALTER TABLE` statements in one script.
+An independent model tester of operations stopped a gateway, with `SIGKILL` or `SIGTERM`, and ran two `ALTER TABLE` statements in one script.
 It held its table for over 6 s, so writes of other sessions reached the default `wait_timeout` of 5 s and got `55P03`.
 
 ## Cause

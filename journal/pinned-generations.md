@@ -1,6 +1,6 @@
 # Readers lost their cut after a rebuild, a drain or merged cuts
 
-**Found by** an independent tester of histories (rebuilds and repartitioning). The drain and `MergedCuts.compactBefore` were suspicions from
+**Found by** an independent model tester of histories (rebuilds and repartitioning). The drain and `MergedCuts.compactBefore` were suspicions from
 reading the code, and both reproduced in the simulator.
 
 **Symptom.** A cursor or read-only transaction failed 10 s after its view was rebuilt, as soon as its only replica had moved, or after the

@@ -163,7 +163,8 @@ public final class LeaderServices {
 
     /** Large requests get half of the admission limit, so that a bulk load cannot exclude transactions. */
     boolean hasCapacity(ActiveRequest request) {
-        return activeRequestBytes < (request.isLarge() ? memoryBytes / 6 : Math.max(memoryBytes / 3, MIN_ADMITTED_BYTES))
+        return activeRequestBytes
+                        < (request.isLarge() ? memoryBytes / 6 : Math.max(memoryBytes / 3, MIN_ADMITTED_BYTES))
                 && offLoopRequestCount < MAX_OFF_LOOP_REQUESTS
                 && (!request.takesLocks()
                         || (replication.hasWriteCapacity() && smallRequestProposalBytes < memoryBytes / 3))

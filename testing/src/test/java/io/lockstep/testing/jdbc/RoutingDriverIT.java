@@ -490,13 +490,17 @@ class RoutingDriverIT {
 
     @Test
     void shutdownBeforeTheDriversOwnQueryDoesNotRepeatAWrite() throws Exception {
-        assertThat(incrementDuringShutdown(8802, "SHOW lockstep.token", "lockstep.route"))
+        assertThat(incrementDuringShutdown(8802, "SHOW lockstep.token", "lockstep.route", /* isPrepared= */ true))
                 .isNull();
     }
 
     @Test
     void shutdownBetweenTheRequestsOfLongSqlDoesNotRepeatAWrite() throws Exception {
-        assertThat(incrementDuringShutdown(8803, "SELECT 1; ".repeat(260) + "SELECT 'last'", "'last'"))
+        String longSql = "SELECT 1; ".repeat(260) + "SELECT 'last'";
+
+        assertThat(incrementDuringShutdown(8803, longSql, "'last'", /* isPrepared= */ false))
+                .isEqualTo("08007");
+        assertThat(incrementDuringShutdown(8813, longSql, "'last'", /* isPrepared= */ true))
                 .isEqualTo("08007");
     }
 
@@ -535,15 +539,18 @@ class RoutingDriverIT {
     }
 
     /** Stops the node before {@code trigger} is sent, checks that the write happened once, and returns the SQLSTATE or null. */
-    private static String incrementDuringShutdown(long basket, String followingSql, String trigger) throws Exception {
+    private static String incrementDuringShutdown(long basket, String followingSql, String trigger, boolean isPrepared)
+            throws Exception {
         cluster.execute("INSERT INTO lines VALUES (" + basket + ", 0)");
+        String sql = "UPDATE lines SET line = line + 1 WHERE basket = " + basket + "; " + followingSql;
         try (Connection connection = connect(InterceptingSocketFactory.URL_OPTION);
-                PreparedStatement statement = connection.prepareStatement(
-                        "UPDATE lines SET line = line + 1 WHERE basket = " + basket + "; " + followingSql)) {
+                PreparedStatement prepared = connection.prepareStatement(sql);
+                Statement plain = connection.createStatement()) {
             int nodeId = findPrimaryNodeId(connection);
             InterceptingSocketFactory.runBeforeSending(trigger, _ -> shutDownNode(nodeId));
             try {
-                SQLException failure = catchThrowableOfType(SQLException.class, statement::execute);
+                SQLException failure = catchThrowableOfType(
+                        SQLException.class, isPrepared ? prepared::execute : () -> plain.execute(sql));
                 assertThat(findPrimaryNodeId(connection)).isNotEqualTo(nodeId);
                 assertThat(queryLong(connection, SUM_LINES, basket)).isOne();
                 return failure == null ? null : failure.getSQLState();

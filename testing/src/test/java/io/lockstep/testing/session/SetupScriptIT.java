@@ -168,6 +168,7 @@ class SetupScriptIT extends TwoSessionFixture {
                 "ALTER TABLE stations DROP name CASCADE; INSERT INTO stations VALUES (3);",
                 "DROP TABLE stations CASCADE; INSERT INTO readings VALUES (3, 1, 1);")) {
             first.assertFails("25001", script + "CREATE SEQUENCE commits_early; INSERT INTO ledger VALUES (77)");
+            first.assertFails("22012", script + "CREATE SEQUENCE commits_early; SELECT 1/0");
         }
         assertOriginalState(first);
 

@@ -146,7 +146,14 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
         owner.sendQuery("COMMIT");
         // A scan would wait for a cut, which can take longer than the time between the two commits.
         String countRows = "SELECT count(*) FROM accounts WHERE id = ";
-        while (other.queryInt(countRows + newKey) == 0 && !owner.hasResponse()) {
+        while (!owner.hasResponse()) {
+            int oldRowCount = other.queryInt(countRows + 1);
+            if (other.queryInt(countRows + newKey) > 0) {
+                break;
+            }
+            assertThat(oldRowCount)
+                    .as("rows under the old key before the new one exists")
+                    .isOne();
             simulation.runFor(Duration.ofMillis(1));
         }
         return other.queryInt(countRows + newKey) + other.queryInt(countRows + 1);

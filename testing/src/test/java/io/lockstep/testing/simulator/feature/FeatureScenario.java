@@ -41,12 +41,12 @@ final class FeatureScenario {
     private final FaultSchedule faults;
     private final WorkloadContext context;
 
-    FeatureScenario(long seed) {
+    /** With {@code hasSmallMemory}, the nodes hold every row but may refuse the largest transactions. */
+    FeatureScenario(long seed, boolean hasSmallMemory) {
         simulation = new Simulation(seed);
         DataSizes sizes = DataSizes.drawSizes(simulation);
-        // Half of the seeds may refuse their largest transactions, and the others must accept them.
         cluster = new SimulatedCluster(
-                simulation, seed % 2 == 0 ? sizes.computeRowMemoryBytes() : sizes.computeMinMemoryBytes());
+                simulation, hasSmallMemory ? sizes.computeRowMemoryBytes() : sizes.computeMinMemoryBytes());
         faults = new FaultSchedule(cluster);
         context = new WorkloadContext(cluster, faults, sizes);
     }

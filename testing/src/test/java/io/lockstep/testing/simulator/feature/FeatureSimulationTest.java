@@ -8,6 +8,14 @@ import org.junit.jupiter.api.Test;
 class FeatureSimulationTest {
     @Test
     void featuresMatchTheirModelsUnderFaults() {
-        ScenarioRunner.runSeeds(60, List.of(FeatureCheck.values()), seed -> new FeatureScenario(seed).run());
+        ScenarioRunner.runSeeds(
+                60,
+                List.of(FeatureCheck.values()),
+                seed -> new FeatureScenario(seed, /* hasSmallMemory= */ false).run());
+    }
+
+    @Test
+    void featuresMatchTheirModelsWithSmallMemory() {
+        ScenarioRunner.runSeeds(30, List.of(), seed -> new FeatureScenario(seed, /* hasSmallMemory= */ true).run());
     }
 }
