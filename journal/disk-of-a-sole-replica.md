@@ -20,4 +20,4 @@ runs, so a sole voter and empty seeds listen first, for a [leader's announcement
 real one-node cluster or a new one, so no rule can stop the one and start the other.
 
 **Tests.** `diskOfUnreplicatedShardsCatchesUp`, `diskOfAOneNodeClusterCatchesUp` and `emptiedSeedsJoinTheVotersThatSucceededThem` in
-`NodeIdentitySimulationTest`.
+`NodeIdentitySimulationTest`. `diskOfAOneNodeClusterServesNothingWhileCutOff` is expected to fail.

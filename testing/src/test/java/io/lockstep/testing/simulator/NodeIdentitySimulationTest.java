@@ -7,6 +7,7 @@ import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.simulation.SeedRunner;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
+import io.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,6 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NodeIdentitySimulationTest {
     private static final ClusterSettings SETTINGS = new ClusterSettings(4, 3, 1, 0, 1, 2, 300);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    @RegisterExtension
+    final KnownBug knownBug = new KnownBug();
 
     @Test
     void seedWithTheDirectoryOfAnotherClusterStopsAndChangesNothing() {
@@ -105,15 +110,7 @@ class NodeIdentitySimulationTest {
         runSeeds(seed -> {
             Simulation simulation = new Simulation(seed);
             SimulatedCluster cluster = new SimulatedCluster(simulation, 1, SETTINGS);
-            useSoleSeed(cluster);
-            cluster.startNodesAndWait();
-            cluster.executeSql(0, "CREATE TABLE orders (id int PRIMARY KEY)");
-            simulation.node(0).crash();
-            SimulatedNode.StorageImage oldImage = simulation.node(0).captureStorage();
-            List.of(1, 2).forEach(cluster::addEmptyNode);
-            cluster.startNodesAndWait();
-            simulation.runFor(TIMEOUT);
-            insertOrders(cluster, 0, 20);
+            SimulatedNode.StorageImage oldImage = growOneNodeCluster(cluster);
 
             (restartsAllNodes ? cluster.nodeIds() : List.of(0))
                     .forEach(id -> simulation.node(id).crash());
@@ -123,6 +120,26 @@ class NodeIdentitySimulationTest {
             insertOrders(cluster, 20, 40);
             assertOrderCount(cluster, 40);
         });
+    }
+
+    @Test
+    void diskOfAOneNodeClusterServesNothingWhileCutOff() {
+        try (var _ = SimulationLogFilter.install()) {
+            Simulation simulation = new Simulation(1);
+            SimulatedCluster cluster = new SimulatedCluster(simulation, 1, SETTINGS);
+            SimulatedNode.StorageImage oldImage = growOneNodeCluster(cluster);
+            simulation.node(0).crash();
+            simulation.node(0).restoreStorage(oldImage);
+            simulation.network().partition(List.of(0), List.of(1, 2));
+            cluster.startNode(0);
+            simulation.runFor(TIMEOUT);
+
+            boolean isAcknowledged =
+                    cluster.executeAndWait(0, "INSERT INTO orders VALUES (20)").isSuccess();
+
+            knownBug.expectFailure("acknowledged by the old disk alone");
+            assertThat(isAcknowledged).as("acknowledged by the old disk alone").isFalse();
+        }
     }
 
     @Test
@@ -223,6 +240,21 @@ class NodeIdentitySimulationTest {
         cluster.startNodesAndWait();
         cluster.executeSql(0, "CREATE TABLE orders (id int PRIMARY KEY)");
         return cluster;
+    }
+
+    /** Grows the cluster to three nodes with 20 orders, and returns the disk of its first node from before. */
+    private static SimulatedNode.StorageImage growOneNodeCluster(SimulatedCluster cluster) {
+        Simulation simulation = cluster.simulation();
+        useSoleSeed(cluster);
+        cluster.startNodesAndWait();
+        cluster.executeSql(0, "CREATE TABLE orders (id int PRIMARY KEY)");
+        simulation.node(0).crash();
+        SimulatedNode.StorageImage oldImage = simulation.node(0).captureStorage();
+        List.of(1, 2).forEach(cluster::addEmptyNode);
+        cluster.startNodesAndWait();
+        simulation.runFor(TIMEOUT);
+        insertOrders(cluster, 0, 20);
+        return oldImage;
     }
 
     private static void useSoleSeed(SimulatedCluster cluster) {
