@@ -14,6 +14,7 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,11 @@ final class CommandExecutor {
         draft.history().registerClient(nodeId, requestId);
         try {
             switch (command) {
+                // It waits for the earlier changes. A new catalog version would only invalidate every plan.
+                case ControllerCommand.ChangeCatalog request
+                when request.change() instanceof CatalogChange.Batch batch
+                        && batch.changes().isEmpty() ->
+                    draft.recordOutcome(new Outcome(requestId, draft.requireCut(), null, 0L));
                 case ControllerCommand.ChangeCatalog request -> {
                     checkPredictedIds(request.expectedNextId());
                     builds.startChange(requestId, request.change(), request.preconditions());

@@ -152,6 +152,17 @@ public final class ProvisionalChanges {
 
     /** Makes the controller revert the changes, or confirm them if their commit point has committed them. Never fails. */
     LoopFuture<Void> resolve() {
+        return tryResolve().exceptionally(failure -> {
+            session.sendWarning(
+                    SqlState.WARNING,
+                    "the changed relations stay locked until the transaction has ended in the background: "
+                            + Futures.toSqlError(failure).message());
+            return null;
+        });
+    }
+
+    /** Like {@link #resolve}, but fails if that has to continue in the background. */
+    LoopFuture<Void> tryResolve() {
         if (lock == null) {
             return LoopFuture.DONE;
         }
@@ -160,13 +171,10 @@ public final class ProvisionalChanges {
         session.cancellation().reset();
         return session.cancellation()
                 .runUninterruptibly(() -> SchemaPublisher.publish(session, reversal, ChangePreconditions.NONE))
-                .exceptionally(failure -> {
-                    session.sendWarning(
-                            SqlState.WARNING,
-                            "the changed relations stay locked until the transaction has ended in the background: "
-                                    + Futures.toSqlError(failure).message());
-                    var _ = tableLocks.sendRelease(reversal);
-                    return null;
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        var _ = tableLocks.sendRelease(reversal);
+                    }
                 });
     }
 

@@ -8,6 +8,8 @@ import io.lockstep.gateway.transaction.TransactionCoordinator;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
@@ -231,13 +233,24 @@ public final class SchemaTransaction implements SchemaParticipant {
 
     @Override
     public LoopFuture<Void> finishCommit() {
+        boolean changesUsers = changesUsers();
         changes = null;
         userChanges.clear();
         LoopFuture<Void> confirmation = provisionalChanges.isActive()
                 ? Futures.call(() -> provisionalChanges.confirm(ChangePreconditions.NONE))
-                        .exceptionallyCompose(_ -> provisionalChanges.resolve())
+                        .exceptionallyCompose(_ -> changesUsers ? resolveUserChanges() : provisionalChanges.resolve())
                 : LoopFuture.DONE;
         return confirmation.thenCompose(_ -> tableLocks.releaseAll());
+    }
+
+    /** Until the confirmation, locks hide the old relations, but nodes still accept the old users. */
+    private LoopFuture<Void> resolveUserChanges() {
+        return provisionalChanges.tryResolve().exceptionally(failure -> {
+            throw new SqlException(
+                    SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                    "the transaction has committed, but its changes of users may not be in effect yet: "
+                            + Futures.toSqlError(failure).message());
+        });
     }
 
     @Override

@@ -27,6 +27,7 @@ public final class Portal {
     private boolean hasStarted;
     private boolean isHoldable;
     private boolean isUndescribed;
+    private boolean hasAwaitedSchema;
     private @Nullable ResultCursor cursor;
 
     public Portal(PreparedStatement statement, Object[] parameters, FormatCodes formats) {
@@ -46,6 +47,7 @@ public final class Portal {
         statement = target;
         hasStarted = false;
         isUndescribed = false;
+        hasAwaitedSchema = false;
         isHoldable = false;
         cursor = null;
         message.readParameters(target.parameterTypes(), timeZone, parameters);
@@ -115,6 +117,14 @@ public final class Portal {
 
     void markUndescribed() {
         isUndescribed = true;
+    }
+
+    boolean hasAwaitedSchema() {
+        return hasAwaitedSchema;
+    }
+
+    void markSchemaAwaited() {
+        hasAwaitedSchema = true;
     }
 
     void markStarted() {

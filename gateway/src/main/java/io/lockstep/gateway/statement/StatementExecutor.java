@@ -6,6 +6,7 @@ import io.lockstep.gateway.query.Explainer;
 import io.lockstep.gateway.query.RecoverableRead;
 import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.session.SchemaChanges;
+import io.lockstep.gateway.session.SchemaPublisher;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.session.Transaction;
@@ -328,6 +329,12 @@ public final class StatementExecutor {
             case Command.Execute execute ->
                 bindArguments(execute, portal).thenCompose(target -> bindToCatalog(target, ResultCursor.ALL_ROWS));
             case Command.Subscribe subscribe -> Cursors.subscribe(session, portal, statement.catalog(), subscribe);
+            // IF [NOT] EXISTS may have seen a change that other nodes lack, or have missed one that this node lacks.
+            case Command.Ddl ddl
+            when ddl.change() == null && !portal.hasAwaitedSchema() -> {
+                portal.markSchemaAwaited();
+                yield SchemaPublisher.awaitEarlierChanges(session).thenCompose(_ -> bindToCatalog(portal, rowLimit));
+            }
             case Command.Ddl ddl -> completeWithTag(tag, AdminCommands.changeSchema(session, statement.catalog(), ddl));
             case Command.RefreshView refresh ->
                 completeWithTag(tag, AdminCommands.refreshView(session, refresh.viewId()));

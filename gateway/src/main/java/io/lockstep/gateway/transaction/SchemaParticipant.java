@@ -20,7 +20,7 @@ public interface SchemaParticipant extends Participant {
     /** Returns whether the prepared changes, which cannot commit in a shard, must commit before the transaction's rows. */
     boolean commitsBeforeRows();
 
-    /** Lets other sessions use the changes, after they and the rows have committed. Never fails. */
+    /** Lets other sessions use the changes, after they and the rows have committed. Fails only with 08007, if the old users may still be in effect. */
     LoopFuture<Void> finishCommit();
 
     /** Returns whether the transaction's rows must not commit early while the schema changes can still be aborted. */

@@ -4,14 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.ControllerCommand;
+import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.runtime.Message;
 import io.lockstep.runtime.VersionRange;
+import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.simulation.SimulatedNetwork;
+import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.FeatureVersion;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When nodes 3 to 5, which have all roles except the controller's, may answer, and what a schema change waits for. */
 class ServingLeaseSimulationTest extends ScriptedSimulationBase {
@@ -139,6 +147,52 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
         assertThat(session.query(READ)).isEqualTo("ERROR 42P01");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP USER IF EXISTS leaver",
+                "DROP MATERIALIZED VIEW IF EXISTS price_list",
+                "CREATE SEQUENCE IF NOT EXISTS ids"
+            })
+    void skippedRetryWaitsForTheEarlierChange(String sql) {
+        ScriptedSession admin = openSession(0);
+        admin.execute("CREATE USER leaver PASSWORD 'secret'");
+        simulation.network().partition(List.of(3, 4), List.of(0, 1, 2, 5));
+        runForSeconds(5);
+        assertThat(admin.query(sql)).isEqualTo("ERROR 08007");
+        assertThat(admin.query(sql)).isEqualTo("ERROR 08007");
+
+        simulation.network().heal();
+        admin.execute(sql);
+    }
+
+    @Test
+    void statementIsNotSkippedOnAnOutdatedSchema() {
+        simulation.network().partition(List.of(3, 4), List.of(0, 1, 2, 5));
+        runForSeconds(5);
+        ScriptedSession admin = openSession(0);
+        assertThat(admin.query("CREATE SEQUENCE ids")).isEqualTo("ERROR 08007");
+        session.sendQuery("DROP SEQUENCE IF EXISTS ids");
+        runForSeconds(1);
+        simulation.network().heal();
+
+        assertThat(session.awaitResult()).isEmpty();
+        assertThat(admin.query("SELECT nextval('ids')")).isEqualTo("ERROR 42P01");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DROP USER leaver, ERROR 08007", "CREATE SEQUENCE ids, ''"})
+    void unconfirmedCommitSucceedsOnlyIfLocksHideTheOldState(String sql, String expectedResult) {
+        session.execute("CREATE USER leaver PASSWORD 'secret'", "BEGIN", sql, "INSERT INTO prices VALUES (2, 200)");
+        simulation.network().setInterceptor((_, _, message) -> endsProvisionalChanges(message) ? null : message);
+        assertThat(session.query("COMMIT")).isEqualTo(expectedResult);
+
+        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
+        runForSeconds(5);
+        assertThat(session.execute("SELECT cents FROM prices WHERE id = 2")).isEqualTo("200");
+        assertThat(session.query(sql)).isIn("ERROR 42704", "ERROR 42P07");
+    }
+
     @Test
     void changeWaitsForTheLeaseOfANodeThatIsDown() {
         // Node 3 keeps its lease until just before it is marked as down, and receives no metadata.
@@ -261,6 +315,14 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
 
         knownBug.expectFailure("but was: \"100\"");
         assertThat(result).isEqualTo(REFUSAL);
+    }
+
+    private static boolean endsProvisionalChanges(Message message) {
+        return message instanceof RpcEndpoint.Request envelope
+                && envelope.body() instanceof ControllerMessage.Execute execute
+                && execute.command() instanceof ControllerCommand.ChangeCatalog request
+                && (request.change() instanceof CatalogChange.ConfirmProvisional
+                        || request.change() instanceof CatalogChange.RevertProvisional);
     }
 
     private void dropFeedMessages(int nodeId) {
