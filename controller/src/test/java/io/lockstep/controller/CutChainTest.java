@@ -126,8 +126,10 @@ class CutChainTest {
         List<Integer> followerIds = List.of((leaderId + 1) % 3, (leaderId + 2) % 3);
         cluster.simulation.network().partition(List.of(leaderId), followerIds);
 
-        Result<long[]> callCounts =
-                cluster.startCall(leaderId, client -> client.fetchSequenceCallCounts(List.of(Catalog.FIRST_ID)));
+        Result<long[]> callCounts = cluster.startCall(
+                leaderId,
+                client -> client.fetchSequenceCallCounts(List.of(Catalog.FIRST_ID))
+                        .thenApply(counts -> counts.callCounts()));
         cluster.awaitValue(cluster.<Long>startCall(
                 followerIds.getFirst(), client -> client.allocateSequenceRange(Catalog.FIRST_ID, 7)));
         cluster.simulation.network().heal();

@@ -51,6 +51,9 @@ public final class BackupCommand implements Callable<Integer> {
     private static final int DATA_FILE_BYTES = 16 << 20;
     private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofMillis(50);
 
+    /** The values of the used sequences by name, and how often any sequence has been moved back. */
+    private record SequenceState(Map<String, Long> values, long resetCount) {}
+
     /** The catalog of a cut, and the values of its sequences right after that cut. */
     @SuppressWarnings("ArrayRecordComponent")
     private record Snapshot(Catalog catalog, byte[] encodedCatalog, Map<String, Long> sequenceValues) {
@@ -82,7 +85,8 @@ public final class BackupCommand implements Callable<Integer> {
             checkArgument(!catalog.users().isEmpty(), "a backup needs the admin privilege");
             createPrivateDirectory();
             List<DataFile> dataFiles = copyTables(database, catalog, isPacked);
-            Map<String, Long> sequenceValues = snapshot.selectFurthestValues(fetchSequenceValues(database));
+            Map<String, Long> sequenceValues =
+                    snapshot.selectFurthestValues(fetchSequenceState(database).values());
             database.execute("COMMIT");
             if (!database.fetchCatalog().tables().stream()
                     .map(BackupCommand::identifyRevision)
@@ -108,13 +112,16 @@ public final class BackupCommand implements Callable<Integer> {
         Stopwatch stopwatch = Stopwatch.createStarted();
         while (true) {
             // Sequences cannot be read at a cut, so they are read before and after it.
-            Map<String, Long> earlierValues = fetchSequenceValues(database);
+            SequenceState beforeCut = fetchSequenceState(database);
             database.execute("BEGIN READ ONLY");
             try {
                 byte[] encodedCatalog = database.fetchEncodedCatalog();
-                Snapshot snapshot = new Snapshot(
-                        Codec.of(Catalog.class).decode(encodedCatalog), encodedCatalog, fetchSequenceValues(database));
-                if (!snapshot.selectFurthestValues(earlierValues).equals(snapshot.sequenceValues())) {
+                SequenceState afterCut = fetchSequenceState(database);
+                Snapshot snapshot =
+                        new Snapshot(Codec.of(Catalog.class).decode(encodedCatalog), encodedCatalog, afterCut.values());
+                // Nodes of earlier releases count no resets, so only a value that went back reveals one there.
+                if (afterCut.resetCount() != beforeCut.resetCount()
+                        || !snapshot.selectFurthestValues(beforeCut.values()).equals(afterCut.values())) {
                     throw new SQLException(
                             "a sequence was reset at the start of the backup", SqlState.SERIALIZATION_FAILURE);
                 }
@@ -180,16 +187,21 @@ public final class BackupCommand implements Callable<Integer> {
         return new DataFile(table.name(), rowCount, StoredFile.write(directory, fileName, compressed.toByteArray()));
     }
 
-    private static Map<String, Long> fetchSequenceValues(Database database) throws SQLException {
+    private static SequenceState fetchSequenceState(Database database) throws SQLException {
         Map<String, Long> values = new TreeMap<>();
+        long resetCount = 0;
         try (Statement statement = database.connection().createStatement();
-                ResultSet rows = statement.executeQuery(
-                        "SELECT sequence_name, last_value FROM lockstep.sequences WHERE last_value IS NOT NULL")) {
+                ResultSet rows = statement.executeQuery("SELECT * FROM lockstep.sequences")) {
+            boolean hasResetCount = rows.getMetaData().getColumnCount() > 2;
             while (rows.next()) {
-                values.put(rows.getString(1), rows.getLong(2));
+                if (rows.getObject("last_value") instanceof Long value) {
+                    values.put(rows.getString("sequence_name"), value);
+                }
+                // The node reads the counters in batches, and the highest count is that of the last one.
+                resetCount = Math.max(resetCount, hasResetCount ? rows.getLong("cluster_reset_count") : 0);
             }
         }
-        return values;
+        return new SequenceState(values, resetCount);
     }
 
     private static final class FastGzipOutputStream extends GZIPOutputStream {

@@ -112,8 +112,7 @@ final class CommandExecutor {
             case ControllerCommand.AlterSystem(String name, String value) ->
                 SystemAlteration.apply(draft.metadata(), name, value);
             case ControllerCommand.SetSequenceCallCount(int sequenceId, long callCount) ->
-                draft.put(new LedgerRecord.Counter(
-                        draft.metadata().catalog().getSequence(sequenceId).id(), callCount));
+                setCallCount(draft.metadata().catalog().getSequence(sequenceId).id(), callCount);
             case ControllerCommand.Unlock(long sessionId, String key, boolean shared) ->
                 draft.remove(new AdvisoryLock(sessions.identifySession(nodeId, sessionId), key, shared));
             case ControllerCommand.CloseChangeFeed(long sessionId, long dataflowId)
@@ -130,6 +129,14 @@ final class CommandExecutor {
                 throw new IllegalArgumentException(
                         "unexpected command " + command.getClass().getName());
         }
+    }
+
+    private void setCallCount(int sequenceId, long callCount) {
+        LedgerRecord.Counter counter = draft.ledger().find(LedgerRecord.Counter.class, sequenceId);
+        if (callCount < (counter == null ? 0 : counter.nextValue())) {
+            var _ = draft.allocateRange(LedgerRecord.Counter.SEQUENCE_RESETS, 0, 1);
+        }
+        draft.put(new LedgerRecord.Counter(sequenceId, callCount));
     }
 
     private long startChangeFeed(int relationId, long startCutNumber) {

@@ -13,7 +13,6 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
-import io.lockstep.sql.catalog.Sequence;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -43,10 +42,12 @@ final class StatusQueries {
             // Other sessions still list a sequence that an open transaction has dropped.
             Catalog catalog = committed.metadata().catalog();
             Catalog restored = catalog.revertProvisional(catalog.tableLocks());
-            return new ControllerMessage.SequenceCallCounts(sequenceIds.stream()
-                    .map(id -> (catalog.findSequence(id) == null ? restored : catalog).getSequence(id))
-                    .mapToLong(this::getCallCount)
-                    .toArray());
+            return new ControllerMessage.SequenceCallCounts(
+                    sequenceIds.stream()
+                            .map(id -> (catalog.findSequence(id) == null ? restored : catalog).getSequence(id))
+                            .mapToLong(sequence -> getCounterValue(sequence.id()))
+                            .toArray(),
+                    getCounterValue(LedgerRecord.Counter.SEQUENCE_RESETS));
         } catch (SqlException e) {
             return new ControllerMessage.Failed(e.error());
         }
@@ -66,8 +67,8 @@ final class StatusQueries {
         return new ClusterStatus(replicas, audits);
     }
 
-    private long getCallCount(Sequence sequence) {
-        LedgerRecord.Counter counter = committed.ledger().find(LedgerRecord.Counter.class, sequence.id());
+    private long getCounterValue(int counterId) {
+        LedgerRecord.Counter counter = committed.ledger().find(LedgerRecord.Counter.class, counterId);
         return counter == null ? 0 : counter.nextValue();
     }
 

@@ -135,6 +135,9 @@ public sealed interface LedgerRecord {
     /** The next unused value of the sequence with id {@code key}, or of {@link #DATAFLOW_IDS}. */
     record Counter(Integer key, long nextValue) implements LedgerRecord {
         public static final int DATAFLOW_IDS = 0;
+
+        /** Counts the {@code setval} calls that have moved any sequence back. */
+        public static final int SEQUENCE_RESETS = -1;
     }
 
     record AdvisoryLock(Session owner, String name, boolean shared) implements LedgerRecord {

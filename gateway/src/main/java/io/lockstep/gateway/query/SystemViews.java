@@ -72,7 +72,9 @@ public final class SystemViews {
             "lockstep.catalog",
             new Definition(parseColumns("cluster_id int8, definition bytea"), SystemViews::exportCatalog),
             "lockstep.sequences",
-            new Definition(parseColumns("sequence_name text, last_value int8"), SystemViews::listSequences),
+            new Definition(
+                    parseColumns("sequence_name text, last_value int8, cluster_reset_count int8"),
+                    SystemViews::listSequences),
             "lockstep.invalid_definitions",
             defineLocal("relation_name text, kind text, name text, message text", SystemViews::listInvalidDefinitions),
             "lockstep.settings",
@@ -154,12 +156,14 @@ public final class SystemViews {
                                 ? new SqlException(
                                         SqlState.SERIALIZATION_FAILURE, "a sequence was dropped concurrently")
                                 : failure))
-                .thenAccept(callCounts -> {
+                .thenAccept(counts -> {
+                    long[] callCounts = counts.callCounts();
                     for (int i = 0; i < callCounts.length; i++) {
                         Sequence sequence = sequences.get(i);
                         rows.add(createRow(
                                 sequence.name(),
-                                callCounts[i] == 0 ? null : computeLastValue(sequence, callCounts[i])));
+                                callCounts[i] == 0 ? null : computeLastValue(sequence, callCounts[i]),
+                                counts.resetCount()));
                     }
                 });
     }

@@ -175,9 +175,8 @@ public final class ControllerClient {
     }
 
     /** Returns where the next range of each sequence starts, after every reservation that completed before this call. */
-    public LoopFuture<long[]> fetchSequenceCallCounts(List<Integer> sequenceIds) {
-        return call(new ControllerMessage.FetchSequenceCallCounts(sequenceIds), TIMEOUT_NANOS)
-                .thenApply(ControllerMessage.SequenceCallCounts::callCounts);
+    public LoopFuture<ControllerMessage.SequenceCallCounts> fetchSequenceCallCounts(List<Integer> sequenceIds) {
+        return call(new ControllerMessage.FetchSequenceCallCounts(sequenceIds), TIMEOUT_NANOS);
     }
 
     public LoopFuture<ClusterStatus> fetchStatus() {

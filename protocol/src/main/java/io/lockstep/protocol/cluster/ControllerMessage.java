@@ -38,8 +38,13 @@ public sealed interface ControllerMessage extends Message {
     record FetchSequenceCallCounts(List<Integer> sequenceIds)
             implements ControllerMessage, Request<SequenceCallCounts> {}
 
-    /** In the order of the requested ids. */
-    record SequenceCallCounts(long[] callCounts) implements ControllerMessage {}
+    /**
+     * The state of the requested sequences.
+     *
+     * @param callCounts in the order of the requested ids
+     * @param resetCount how often {@code setval} has moved any sequence of the cluster back
+     */
+    record SequenceCallCounts(long[] callCounts, long resetCount) implements ControllerMessage {}
 
     record FetchStatus() implements ControllerMessage, Request<ClusterStatus> {}
 

@@ -25,9 +25,12 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -294,6 +297,32 @@ class BackupRoundTripIT {
         runCommand("restore", target);
         assertThat(LatestRows.queryRow(target, "SELECT nextval('items_id_seq') > 20"))
                 .isEqualTo("t");
+    }
+
+    @Test
+    void sequenceThatAdvancesAndIsResetAroundTheCutContinuesAfterTheSavedRows() throws Exception {
+        source.execute("CREATE TABLE items (id serial PRIMARY KEY)", "INSERT INTO items DEFAULT VALUES");
+        // The insert precedes the first cut. The reset follows it, and precedes the next read of the sequences.
+        Queue<Map.Entry<String, List<String>>> statementsByTrigger = new ConcurrentLinkedQueue<>(List.of(
+                Map.entry("BEGIN READ ONLY", List.of("INSERT INTO items DEFAULT VALUES")),
+                Map.entry(
+                        "lockstep.sequences",
+                        List.of("DELETE FROM items WHERE id = 2", "SELECT setval('items_id_seq', 1)"))));
+        try (StatementProxy proxy = new StatementProxy(source.getSqlPort(0), message -> {
+            var next = statementsByTrigger.peek();
+            if (next != null && message.contains(next.getKey())) {
+                source.execute(statementsByTrigger.remove().getValue().toArray(String[]::new));
+            }
+        })) {
+            String url = source.getUrl(0).replace(":" + source.getSqlPort(0) + "/", ":" + proxy.getPort() + "/");
+            Commands.runLockstep("backup", "--url", url + "?sslmode=disable", directory.toString())
+                    .requireSuccess();
+            proxy.awaitDisconnect();
+        }
+        assertThat(statementsByTrigger).isEmpty();
+        runCommand("restore", target);
+        assertThat(Long.parseLong(LatestRows.queryRow(target, "SELECT nextval('items_id_seq')")))
+                .isGreaterThan(Long.parseLong(LatestRows.queryRow(target, "SELECT max(id) FROM items")));
     }
 
     @Test

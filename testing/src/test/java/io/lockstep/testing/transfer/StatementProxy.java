@@ -1,0 +1,73 @@
+package io.lockstep.testing.transfer;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+
+/** Forwards one unencrypted connection to a node, and lets a test act before each message of the client. */
+final class StatementProxy implements AutoCloseable {
+    interface Listener {
+        /** Receives the bytes of a message as text. The node gets the message after this returns. */
+        void beforeMessage(String message) throws SQLException;
+    }
+
+    private final ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    private final FutureTask<Boolean> forwarder;
+
+    StatementProxy(int nodePort, Listener listener) throws IOException {
+        forwarder = new FutureTask<>(() -> {
+            forwardConnection(nodePort, listener);
+            return true;
+        });
+        Thread.ofVirtual().start(forwarder);
+    }
+
+    int getPort() {
+        return server.getLocalPort();
+    }
+
+    /** Waits until the client has disconnected, and throws if the listener has failed. */
+    void awaitDisconnect() throws InterruptedException, ExecutionException {
+        forwarder.get();
+    }
+
+    private void forwardConnection(int nodePort, Listener listener) throws IOException, SQLException {
+        try (Socket client = server.accept();
+                Socket node = new Socket(InetAddress.getLoopbackAddress(), nodePort)) {
+            Thread.ofVirtual()
+                    .start(new FutureTask<>(() -> node.getInputStream().transferTo(client.getOutputStream())));
+            DataInputStream input = new DataInputStream(client.getInputStream());
+            OutputStream output = node.getOutputStream();
+            // The startup message has no type byte.
+            output.write(readMessage(input));
+            for (int type = input.read(); type >= 0; type = input.read()) {
+                byte[] message = readMessage(input);
+                listener.beforeMessage(new String(message, ISO_8859_1));
+                output.write(type);
+                output.write(message);
+            }
+        }
+    }
+
+    private static byte[] readMessage(DataInputStream input) throws IOException {
+        int length = input.readInt();
+        return ByteBuffer.allocate(length)
+                .putInt(length)
+                .put(input.readNBytes(length - Integer.BYTES))
+                .array();
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+    }
+}
