@@ -137,6 +137,16 @@ public final class ProvisionalChanges {
         return held != null && requireNonNull(held.undo()).restoresData(catalog);
     }
 
+    /** Returns whether the changes have dropped or truncated data that the transaction's writes have copied. */
+    boolean discardsCopiedData() {
+        Catalog catalog = session.lane().cluster().metadata().catalog();
+        TableLock held = findLock(catalog);
+        return held != null
+                && session.transaction()
+                        .getAllCopies()
+                        .isOriginalDiscarded(requireNonNull(held.undo()).originals(), catalog);
+    }
+
     /** From then on {@code commitPoint} decides whether the changes last, and {@link #resolve} applies that decision. */
     LoopFuture<Void> setCommitPoint(TableLock.CommitPoint commitPoint, ChangePreconditions preconditions) {
         CatalogChange preparation = new CatalogChange.PrepareProvisional(getOwnerId(), commitPoint);

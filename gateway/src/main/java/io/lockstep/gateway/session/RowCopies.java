@@ -1,5 +1,7 @@
 package io.lockstep.gateway.session;
 
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Table;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +41,19 @@ final class RowCopies {
     /** Like {@link #isOriginalRemoved}, but assumes that the client may have copied what a DELETE removes. */
     boolean isOriginalPossiblyRemoved(WriteFootprint write, List<Integer> assignedColumns) {
         return (hasInsertedRows && write.deletesRows()) || isOriginalRemoved(write, assignedColumns);
+    }
+
+    /** Returns whether the changes from {@code before} to {@code after} drop or truncate an original. */
+    boolean isOriginalDiscarded(Catalog before, Catalog after) {
+        return before.tables().stream().anyMatch(original -> {
+            BitSet copiedColumns = columnsByTableId.get(original.id());
+            Table changed = after.findTable(original.id());
+            return copiedColumns != null
+                    && (changed == null
+                            || changed.storageId() != original.storageId()
+                            || copiedColumns.stream()
+                                    .anyMatch(column -> changed.columns().get(column).isDropped()));
+        });
     }
 
     void clear() {

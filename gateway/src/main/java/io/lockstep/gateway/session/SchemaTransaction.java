@@ -200,7 +200,7 @@ public final class SchemaTransaction implements SchemaParticipant {
             commitsBeforeRows = rows.hasWrites()
                     && !canCommitInShard()
                     && (precedesRows
-                            || hasMovedData()
+                            || (hasMovedData() && !provisionalChanges.discardsCopiedData())
                             || provisionalChanges.hasDependentWrites()
                             || !provisionalChanges.dependsOnRows());
             return commitsBeforeRows ? pinUsedTables() : LoopFuture.DONE;

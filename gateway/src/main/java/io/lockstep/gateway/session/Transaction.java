@@ -36,6 +36,10 @@ public final class Transaction implements TransactionContext {
     private final TransactionIsolation isolation;
     private final SavepointMemory savepointMemory;
     private final RowCopies copies = new RowCopies();
+
+    /** Unlike {@link #copies}, includes those within one row, whose original a dropped column discards separately. */
+    private final RowCopies allCopies = new RowCopies();
+
     private Consumer<Boolean> finishListener = _ -> {};
     private boolean isContinuedByQuery;
     private boolean mayLastWriteRemoveOriginals;
@@ -109,6 +113,11 @@ public final class Transaction implements TransactionContext {
         if (!write.copiesWithinRow()) {
             copies.addWrite(write, _ -> false);
         }
+        allCopies.addWrite(write, _ -> true);
+    }
+
+    RowCopies getAllCopies() {
+        return allCopies;
     }
 
     /** Returns whether the last write may delete or overwrite what the earlier ones have copied. */
@@ -233,6 +242,7 @@ public final class Transaction implements TransactionContext {
         session.parameters().finishTransaction(isCommitted);
         isolation.reset();
         copies.clear();
+        allCopies.clear();
         isContinuedByQuery = false;
         LoopFuture<Void> release = session.schema().finishTransaction();
         return release.isDone()

@@ -3,6 +3,7 @@ package io.lockstep.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,15 +127,60 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
         ScriptedSession reader = openSession(0);
         session.execute("BEGIN; TRUNCATE archive; INSERT INTO archive SELECT id, n FROM stock WHERE id <= 3000;"
                 + " DELETE FROM stock WHERE id <= 3000");
-        delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(50));
-        session.sendQuery("COMMIT");
-        while (reader.queryInt("SELECT count(*) FROM stock WHERE id IN (1, 2, 3)") == 3 && !session.hasResponse()) {
-            simulation.runFor(Duration.ofMillis(1));
-        }
-        crashGateway();
+
+        crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id IN (1, 2, 3)") < 3);
 
         assertThat(reader.queryInt("SELECT count(*) FROM stock")).isBetween(2001, 4999);
         assertThat(reader.execute("SELECT (SELECT sum(n) FROM stock) + (SELECT sum(n) FROM archive)"))
                 .isEqualTo("5000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE prices ADD cents int; UPDATE prices SET cents = 100 * price, version = 2 WHERE version = 1;"
+                        + " ALTER TABLE prices DROP price",
+                "CREATE TABLE copies (id int PRIMARY KEY, price int);"
+                        + " INSERT INTO copies SELECT id, price FROM prices WHERE id NOT IN (SELECT id FROM archive);"
+                        + " DELETE FROM archive; DROP TABLE prices"
+            })
+    void crashDuringCommitKeepsTheDroppedSourceOfACopy(String migration) {
+        ScriptedSession reader = startPriceMigration(migration);
+
+        crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id = 0") == 1);
+
+        assertThat(reader.query("SELECT sum(price) FROM prices")).isEqualTo("2000");
+    }
+
+    @Test
+    void crashDuringCommitKeepsRowsThatMovedBesideADroppedSource() {
+        ScriptedSession reader = startPriceMigration("CREATE TABLE copies (id int PRIMARY KEY, n int);"
+                + " INSERT INTO copies SELECT -id, price FROM prices; INSERT INTO copies SELECT id, n FROM stock WHERE id IN (1, 2, 3);"
+                + " DELETE FROM stock WHERE id IN (1, 2, 3); DROP TABLE prices");
+
+        crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id IN (1, 2, 3)") < 3);
+
+        assertThat(reader.query("SELECT sum(price) FROM prices")).isEqualTo("2000");
+        int rowCount = reader.queryInt("SELECT count(*) FROM stock WHERE id IN (1, 2, 3)");
+        knownBug.expectFailure("rows that the reverted table held");
+        assertThat(rowCount).as("rows that the reverted table held").isEqualTo(3);
+    }
+
+    /** Returns a second session. The block's first row, which is among the first to commit, is that of id 0 in stock. */
+    private ScriptedSession startPriceMigration(String migration) {
+        session.execute(
+                "CREATE TABLE prices (id int PRIMARY KEY, price int, version int)",
+                "INSERT INTO prices SELECT g, 1, 1 FROM generate_series(1, 2000) g",
+                "BEGIN; INSERT INTO stock VALUES (0, 0); " + migration);
+        return openSession(0);
+    }
+
+    private void crashDuringCommit(BooleanSupplier hasCommittedSomeRows) {
+        delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(50));
+        session.sendQuery("COMMIT");
+        while (!hasCommittedSomeRows.getAsBoolean() && !session.hasResponse()) {
+            simulation.runFor(Duration.ofMillis(1));
+        }
+        crashGateway();
     }
 }
