@@ -27,6 +27,8 @@ final class AdminCommands {
         ddl.notices().forEach(session::sendNotice);
         CatalogChange change = ddl.change();
         if (change == null) {
+            // A script must have the same parts when it runs again.
+            session.coordinator().recordSchemaStatement();
             return LoopFuture.DONE;
         }
         if (change instanceof CatalogChange.DropUser(String name) && name.equals(session.user())) {
@@ -46,7 +48,7 @@ final class AdminCommands {
         if (session.schema().isUnpublished(viewId)) {
             return LoopFuture.DONE; // COMMIT builds it.
         }
-        return session.changeSchema(() -> session.lane().controller().rebuild(viewId));
+        return session.changeSchema(() -> session.lane().controller().rebuild(viewId)).thenRun(session.coordinator()::recordSchemaStatement);
     }
 
     static LoopFuture<Void> defineUser(Session session, Catalog catalog, Command.DefineUser user) {

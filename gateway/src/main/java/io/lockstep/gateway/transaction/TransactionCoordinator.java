@@ -99,11 +99,12 @@ public final class TransactionCoordinator {
     /** After a failure, the caller must {@link #abort}. */
     public LoopFuture<Void> commit() {
         checkAcceptsStatements();
-        if (!rows.isActive() && !schema.isActive()) {
+        boolean hasOtherParts = schema.isActive() || detachedRows != null;
+        if (!rows.isActive() && !hasOtherParts) {
             return finishTransaction(true);
         }
         state = new Committing(chooseTimestamp(), isInBlock());
-        return (schema.isActive() ? commitRowsAndSchema() : commitRows()).handleCompose((_, failure) -> {
+        return (hasOtherParts ? commitRowsAndSchema() : commitRows()).handleCompose((_, failure) -> {
             if (failure == null) {
                 return finishTransaction(true);
             }

@@ -175,6 +175,24 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
         assertThat(session.query("SELECT id FROM ids ORDER BY id")).isEqualTo("1;2");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "REFRESH MATERIALIZED VIEW ids",
+                "CREATE TABLE IF NOT EXISTS orders (id int PRIMARY KEY)",
+                "DROP TABLE IF EXISTS absent"
+            })
+    void ddlThatChangesNoDefinitionStartsAPart(String ddl) {
+        session.execute("CREATE MATERIALIZED VIEW ids AS TABLE orders");
+
+        assertThat(session.query("INSERT INTO orders VALUES (1); " + ddl + "; SELECT 1/0")).isEqualTo("ERROR 22012");
+        assertThat(session.query("INSERT INTO orders VALUES (1); " + ddl + "; TABLE ids")).isEqualTo("1");
+        session.execute("INSERT INTO orders VALUES (2); " + ddl + "; INSERT INTO orders VALUES (3)");
+        session.execute("INSERT INTO orders VALUES (4); " + ddl + "; BEGIN; INSERT INTO orders VALUES (5); ROLLBACK");
+
+        assertThat(session.query("TABLE ids ORDER BY id")).isEqualTo("1;2;3;4");
+    }
+
     @Test
     void blockWritesANewTableDirectlyAfterAnOldOne() {
         session.execute("""
