@@ -52,7 +52,8 @@ final class RowCopies {
                     && (changed == null
                             || changed.storageId() != original.storageId()
                             || copiedColumns.stream()
-                                    .anyMatch(column -> changed.columns().get(column).isDropped()));
+                                    .anyMatch(column ->
+                                            changed.columns().get(column).isDropped()));
         });
     }
 

@@ -48,7 +48,8 @@ final class AdminCommands {
         if (session.schema().isUnpublished(viewId)) {
             return LoopFuture.DONE; // COMMIT builds it.
         }
-        return session.changeSchema(() -> session.lane().controller().rebuild(viewId)).thenRun(session.coordinator()::recordSchemaStatement);
+        return session.changeSchema(() -> session.lane().controller().rebuild(viewId))
+                .thenRun(session.coordinator()::recordSchemaStatement);
     }
 
     static LoopFuture<Void> defineUser(Session session, Catalog catalog, Command.DefineUser user) {

@@ -197,7 +197,8 @@ public final class StatementExecutor {
 
     private LoopFuture<Void> startCompiled(CompiledStatement statement, Portal portal, long rowLimit) {
         session.checkAccess(statement.requiredPrivilege(), statement.bound().tag());
-        if ((session.schema().isActive() || session.coordinator().hasRowsBeforeDdl()) && !session.coordinator().isInBlock()) {
+        if ((session.schema().isActive() || session.coordinator().hasRowsBeforeDdl())
+                && !session.coordinator().isInBlock()) {
             LoopFuture<Void> earlyCommit = commitEarlierPartOfScript(statement);
             if (earlyCommit != null) {
                 return earlyCommit.thenCompose(_ -> bindToCatalog(portal, rowLimit));
@@ -230,9 +231,11 @@ public final class StatementExecutor {
     private @Nullable LoopFuture<Void> commitEarlierPartOfScript(CompiledStatement statement) {
         TransactionCoordinator coordinator = session.coordinator();
         Command command = statement.command();
-        if (session.schema().isActive() && (command instanceof Command.Subscribe
-                || command instanceof Command.AlterSystem
-                || (command instanceof SessionCommand.Begin && !session.schema().discardsData()))) {
+        if (session.schema().isActive()
+                && (command instanceof Command.Subscribe
+                        || command instanceof Command.AlterSystem
+                        || (command instanceof SessionCommand.Begin
+                                && !session.schema().discardsData()))) {
             return flushWrites().thenCompose(_ -> coordinator.commitSchemaEarly());
         }
         // Views and the foreign keys of other shard key values see only committed rows.

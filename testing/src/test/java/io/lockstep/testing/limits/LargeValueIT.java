@@ -118,8 +118,10 @@ class LargeValueIT {
         SmallCluster.ContentCheck refusals = () -> {
             assertThat(queryOrGetSqlState("SELECT length(body) FROM extremum WHERE k = 1"))
                     .isEqualTo("53200");
-            assertThat(queryOrGetSqlState("SELECT k FROM index_key WHERE body = 'a'"))
+            assertThat(queryOrGetSqlState("SELECT k FROM index_key WHERE body >= 'a'"))
                     .isEqualTo("54000");
+            assertThat(queryOrGetSqlState("SELECT k FROM index_key WHERE body = 'a'"))
+                    .isEqualTo("1");
         };
         refusals.run();
         assertThatThrownBy(() -> cluster.nodes().execute("REFRESH MATERIALIZED VIEW extremum"))
@@ -132,7 +134,8 @@ class LargeValueIT {
         refusals.run();
 
         cluster.nodes().execute("DELETE FROM documents WHERE k = 1 AND id = 2");
-        assertThat(cluster.query(0, "SELECT k FROM index_key WHERE body = 'a'")).isEqualTo("1");
+        assertThat(cluster.query(0, "SELECT k FROM index_key WHERE body >= 'a'"))
+                .isEqualTo("1");
         Stopwatch stopwatch = Stopwatch.createStarted();
         while (queryOrGetSqlState("SELECT body FROM extremum WHERE k = 1").equals("53200")
                 && stopwatch.elapsed().compareTo(RECOVERY_TIMEOUT) < 0) {

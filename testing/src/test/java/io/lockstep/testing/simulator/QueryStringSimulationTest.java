@@ -185,8 +185,10 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
     void ddlThatChangesNoDefinitionStartsAPart(String ddl) {
         session.execute("CREATE MATERIALIZED VIEW ids AS TABLE orders");
 
-        assertThat(session.query("INSERT INTO orders VALUES (1); " + ddl + "; SELECT 1/0")).isEqualTo("ERROR 22012");
-        assertThat(session.query("INSERT INTO orders VALUES (1); " + ddl + "; TABLE ids")).isEqualTo("1");
+        assertThat(session.query("INSERT INTO orders VALUES (1); " + ddl + "; SELECT 1/0"))
+                .isEqualTo("ERROR 22012");
+        assertThat(session.query("INSERT INTO orders VALUES (1); " + ddl + "; TABLE ids"))
+                .isEqualTo("1");
         session.execute("INSERT INTO orders VALUES (2); " + ddl + "; INSERT INTO orders VALUES (3)");
         session.execute("INSERT INTO orders VALUES (4); " + ddl + "; BEGIN; INSERT INTO orders VALUES (5); ROLLBACK");
 
