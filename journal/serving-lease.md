@@ -51,11 +51,7 @@ These were rejected by reasoning, and not built.
 
 ## Gaps
 
-Both are known issues, with expected failures in `ServingLeaseSimulationTest`. Refusing the upgrade while a node is down would only
-narrow the first, because a node can be cut off just before the version rises.
-
-- A node that is cut off while the feature version rises to 2 does not know that it needs a lease.
-- A process that still runs after it was removed or replaced can complete a majority of cut-off shard nodes.
+The first version ignored nodes that miss the upgrade, a removal or a replacement. [Their entry](lease-of-outdated-nodes.md) has the fix and what remains.
 
 ## Test
 

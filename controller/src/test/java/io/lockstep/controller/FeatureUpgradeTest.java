@@ -40,7 +40,7 @@ class FeatureUpgradeTest {
     @Test
     void versionTakesEffectWithTheRebuiltViewsAcrossAFailover() {
         List<Long> originalIds = listActiveDataflowIds();
-        Result<Boolean> upgrade = startBlockedUpgrade();
+        Result<Boolean> upgrade = startBlockedUpgrade(NEXT_VERSION);
         restartNode(cluster.getLeaderId(), NEXT_RELEASE);
         assertThat(getCatalog().featureVersion()).isEqualTo(FeatureVersion.LATEST);
         assertThat(listActiveDataflowIds()).isEqualTo(originalIds);
@@ -68,7 +68,7 @@ class FeatureUpgradeTest {
 
     @Test
     void nodeThatReturnsToTheOldReleaseEndsTheUpgrade() {
-        Result<Boolean> upgrade = startBlockedUpgrade();
+        Result<Boolean> upgrade = startBlockedUpgrade(NEXT_VERSION);
 
         restartNode(cluster.getLeaderId(), FeatureVersion.SUPPORTED);
         cluster.isScanning = _ -> false;
@@ -94,7 +94,7 @@ class FeatureUpgradeTest {
 
     @Test
     void yieldsToSchemaChanges() {
-        Result<Boolean> upgrade = startBlockedUpgrade();
+        Result<Boolean> upgrade = startBlockedUpgrade(NEXT_VERSION);
 
         Result<Long> creation = cluster.startChange(new CatalogChange.CreateView(bindView("SELECT id FROM t")));
 
@@ -139,15 +139,30 @@ class FeatureUpgradeTest {
                 .containsExactlyInAnyOrder("fallible_filter", "fallible_branch");
     }
 
+    @Test
+    void nodeThatCrashesDuringTheRebuildEndsTheUpgradeToVersion2() {
+        cluster = new ControllerCluster(1, 3, new VersionRange(1, 1));
+        cluster.createTable("t");
+        createView("changed", "SELECT id + 1 AS id FROM t", NEW_MEANING);
+        Result<Boolean> upgrade = startBlockedUpgrade(2);
+        int nodeId = (cluster.getLeaderId() + 2) % 3;
+
+        cluster.crashNode(nodeId);
+        cluster.runUntil(() -> !cluster.getMetadata().nodes().get(nodeId).isLive());
+        cluster.isScanning = _ -> false;
+
+        assertThat(cluster.awaitError(upgrade).message()).contains("node " + nodeId + " is down");
+        assertThat(getCatalog().featureVersion()).isEqualTo(1);
+    }
+
     /** Starts an upgrade whose rebuild does not finish, through a node that does not lead the controller. */
-    private Result<Boolean> startBlockedUpgrade() {
-        restartAllNodes();
+    private Result<Boolean> startBlockedUpgrade(int version) {
+        List.of(0, 1, 2).forEach(nodeId -> restartNode(nodeId, new VersionRange(version - 1, version)));
         List<Long> activeIds = listActiveDataflowIds();
         cluster.isScanning = dataflow -> !activeIds.contains(dataflow.id());
         Result<Boolean> upgrade = cluster.startCall(
                 (cluster.getLeaderId() + 1) % 3,
-                client ->
-                        client.alterSystem("feature_version", "" + NEXT_VERSION).thenApply(_ -> true));
+                client -> client.alterSystem("feature_version", "" + version).thenApply(_ -> true));
         cluster.runUntil(() -> cluster.getMetadata().dataflows().size() > activeIds.size());
         return upgrade;
     }

@@ -54,11 +54,16 @@ final class CommandResponses {
                     .accept(
                             outcome == null
                                     ? ControllerMessage.BUILD_RUNNING
-                                    : new ControllerMessage.RetryLater(
-                                            "every shard, every live node and half of the shard nodes to adopt the schema change"));
+                                    : new ControllerMessage.RetryLater(describeWait()));
             return true;
         }
         return false;
+    }
+
+    private String describeWait() {
+        String reason = "every shard, every live node and half of the shard nodes to adopt the schema change";
+        List<Integer> outdatedNodeIds = leases.listOutdatedNodeIds();
+        return outdatedNodeIds.isEmpty() ? reason : reason + "; start, replace or remove the nodes " + outdatedNodeIds;
     }
 
     private @Nullable Message findResponse(Outcome outcome) {

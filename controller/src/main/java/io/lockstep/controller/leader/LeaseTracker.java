@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.controller.feed.ServingLease;
+import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Role;
 import java.util.ArrayDeque;
@@ -24,6 +25,9 @@ final class LeaseTracker {
 
     private record Expiry(long cutNumber, long timeNanos) {}
 
+    /** {@code cutNumber} is a cut whose metadata has the changes behind a node's exemption and {@code retiredVoteCount}. */
+    private record MissedChanges(long incarnation, int retiredVoteCount, long cutNumber) {}
+
     private final Draft draft;
     private final NodeTracker nodes;
     private final Deque<Expiry> pendingExpiries = new ArrayDeque<>();
@@ -36,6 +40,8 @@ final class LeaseTracker {
 
     /** For each node that {@link ClusterNode#isNew}, a cut whose metadata has it. */
     private final Map<Integer, Long> joinCutsByNodeId = new HashMap<>();
+
+    private final Map<Integer, MissedChanges> missedChangesByNodeId = new HashMap<>();
 
     /** Every unexpired lease is held by a node that has this cut. */
     private long expiredCut;
@@ -51,7 +57,18 @@ final class LeaseTracker {
 
     /** Returns whether only live nodes can hold a lease without having {@code cutNumber}. */
     boolean haveOtherLeasesExpired(long cutNumber) {
-        return !ServingLease.isRequired(draft.metadata().current()) || Math.min(cutNumber, lastDownCut) <= expiredCut;
+        ClusterMetadata metadata = draft.metadata().current();
+        return !ServingLease.isRequired(metadata)
+                || (Math.min(cutNumber, lastDownCut) <= expiredCut
+                        && metadata.nodes().values().stream().noneMatch(ClusterNode::isLeaseExempt));
+    }
+
+    /** Returns the nodes that are down and may still serve, because they missed the upgrade, a removal or a replacement. */
+    List<Integer> listOutdatedNodeIds() {
+        return draft.metadata().current().nodes().values().stream()
+                .filter(node -> !node.isLive() && node.hasLeaseExceptions())
+                .map(ClusterNode::nodeId)
+                .toList();
     }
 
     /**
@@ -66,18 +83,22 @@ final class LeaseTracker {
     void update() {
         draft.metadata().current().nodes().values().forEach(this::updateSuspension);
         isSuspensionRequested = false;
+        draft.metadata().current().nodes().values().forEach(this::clearLeaseExceptions);
         Collection<ClusterNode> allNodes = draft.metadata().current().nodes().values();
         allNodes.forEach(this::trackNode);
         lastDownCut = downCutsByAddress.values().stream().reduce(0L, Math::max);
         joinCutsByNodeId.keySet().removeIf(nodeId -> draft.metadata().findNode(nodeId) == null);
         suspensionCutsByNodeId.keySet().removeIf(nodeId -> draft.metadata().findNode(nodeId) == null);
+        missedChangesByNodeId.keySet().removeIf(nodeId -> draft.metadata().findNode(nodeId) == null);
         long nowNanos = draft.loop().nowNanos();
         while (!pendingExpiries.isEmpty() && nowNanos - pendingExpiries.getFirst().timeNanos >= 0) {
             expiredCut = Math.max(expiredCut, pendingExpiries.removeFirst().cutNumber);
         }
         List<ClusterNode> shardNodes =
                 allNodes.stream().filter(node -> node.hasRole(Role.SHARD)).toList();
-        long quorumCut = findQuorumCut(shardNodes);
+        long quorumCut = findQuorumCut(
+                shardNodes,
+                allNodes.stream().mapToInt(ClusterNode::retiredVoteCount).max().orElse(0));
         pendingExpiries.add(new Expiry(quorumCut, nowNanos + EXPIRY_DELAY_NANOS));
         for (ClusterNode node : shardNodes) {
             if (joinCutsByNodeId.getOrDefault(node.nodeId(), Long.MAX_VALUE) <= quorumCut) {
@@ -92,6 +113,29 @@ final class LeaseTracker {
             draft.metadata().putNode(node.withLeaseSuspended(true));
         } else if (node.isLeaseSuspended() && !isSilent && nodes.getReportedCut(node.nodeId()) >= 0) {
             draft.metadata().putNode(node.withLeaseSuspended(false));
+        }
+    }
+
+    /** Clears them once the process has reported the changes behind them, or can no longer serve. */
+    private void clearLeaseExceptions(ClusterNode node) {
+        if (!node.hasLeaseExceptions()) {
+            missedChangesByNodeId.remove(node.nodeId());
+            return;
+        }
+        MissedChanges missed = missedChangesByNodeId.get(node.nodeId());
+        if (missed == null
+                || missed.incarnation != node.incarnation()
+                || missed.retiredVoteCount != node.retiredVoteCount()) {
+            missed = new MissedChanges(node.incarnation(), node.retiredVoteCount(), draft.requireCut());
+            missedChangesByNodeId.put(node.nodeId(), missed);
+        }
+        // Every majority that such a node can count tells it that it is down.
+        boolean hasLostLease = !node.isLeaseExempt()
+                && !node.isLive()
+                && downCutsByAddress.getOrDefault(node.descriptor().peerAddress(), Long.MAX_VALUE) <= expiredCut;
+        if (node.isStopped() || hasLostLease || nodes.getReportedCut(node.nodeId()) >= missed.cutNumber) {
+            draft.metadata().putNode(node.withLeaseExceptions(false, 0));
+            missedChangesByNodeId.remove(node.nodeId());
         }
     }
 
@@ -117,11 +161,12 @@ final class LeaseTracker {
 
     /**
      * Returns the latest cut that some node of every majority of {@code shardNodes} has, or -1. A node that is cut off may
-     * count its majority without the new ones, so these count only while they lack the cut.
+     * count its majority without the new ones, so these count only while they lack the cut, and with {@code retiredVoteCount}
+     * votes of processes that are no longer members.
      */
-    private long findQuorumCut(List<ClusterNode> shardNodes) {
+    private long findQuorumCut(List<ClusterNode> shardNodes, int retiredVoteCount) {
         int informedCount = 0;
-        int uninformedCount = shardNodes.size();
+        int uninformedCount = shardNodes.size() + retiredVoteCount;
         Comparator<ClusterNode> byCut = Comparator.comparingLong(this::getKnownCut);
         for (ClusterNode node : shardNodes.stream().sorted(byCut.reversed()).toList()) {
             uninformedCount--;

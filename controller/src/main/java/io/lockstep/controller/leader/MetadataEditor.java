@@ -12,8 +12,10 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowMap;
 import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.cluster.Role;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogDelta;
+import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -91,9 +93,27 @@ public final class MetadataEditor {
     }
 
     public void setCatalog(Catalog value) {
+        if (FeatureVersion.introducesLeases(catalog.featureVersion(), value.featureVersion())) {
+            List.copyOf(nodes.values()).forEach(node -> putNode(node.withLeaseExceptions(true, 0)));
+        }
         changedRelationIds.addAll(value.listChangedIds(catalog));
         catalog = value;
         markChanged();
+    }
+
+    /**
+     * Records that the process of {@code retired} may keep granting leases to the nodes that do not learn of its removal or
+     * replacement. With a successor it counts twice, because the successor's vote for the same node id must not count.
+     */
+    void retireProcess(ClusterNode retired, boolean hasSuccessor) {
+        if (retired.hasRole(Role.SHARD)
+                && !retired.isStopped()
+                && catalog.featureVersion() >= FeatureVersion.SERVING_LEASES) {
+            for (ClusterNode node : List.copyOf(nodes.values())) {
+                putNode(node.withLeaseExceptions(
+                        node.isLeaseExempt(), node.retiredVoteCount() + (hasSuccessor ? 2 : 1)));
+            }
+        }
     }
 
     public void putDataflow(Dataflow dataflow) {

@@ -120,6 +120,11 @@ public final class NodeTracker {
                 descriptor.nodeId(),
                 descriptor.peerAddress(),
                 descriptor.roles());
+        // A process with its predecessor's data directory has outlived it. One with an empty directory may be on
+        // another machine.
+        if (existing != null && join.clusterId() == 0) {
+            metadata.retireProcess(existing, /* hasSuccessor= */ true);
+        }
         boolean isNew = descriptor.roles().contains(Role.SHARD)
                 && (existing == null || existing.isNew() || !existing.hasRole(Role.SHARD));
         metadata.putNode(new ClusterNode(

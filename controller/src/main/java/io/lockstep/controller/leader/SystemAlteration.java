@@ -74,6 +74,7 @@ final class SystemAlteration {
             throw new SqlException(SqlState.OBJECT_IN_USE, "node " + node.nodeId() + " is not down yet")
                     .withHint("Stop its process, and wait about 3 s until its state in lockstep.nodes is 'down'.");
         }
+        metadata.retireProcess(node, /* hasSuccessor= */ false);
         metadata.removeNode(node.nodeId());
     }
 

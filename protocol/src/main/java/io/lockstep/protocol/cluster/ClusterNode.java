@@ -11,6 +11,9 @@ import java.util.Locale;
  * @param isNew whether some shard nodes may still grant leases by a majority that omits this shard node
  * @param isLeaseSuspended whether the node must not renew its lease, because it went silent during a schema change
  * @param isStopped whether the process will never hold or grant a lease again: it has shut down, or an operator declared it lost
+ * @param isLeaseExempt whether the process may not know of the feature version that requires leases, and so serve without one
+ * @param retiredVoteCount the votes that the process may still count toward a lease, because it may not know that their shard
+ *     nodes were removed or replaced
  */
 public record ClusterNode(
         NodeDescriptor descriptor,
@@ -20,7 +23,9 @@ public record ClusterNode(
         boolean slow,
         boolean isNew,
         boolean isLeaseSuspended,
-        boolean isStopped) {
+        boolean isStopped,
+        boolean isLeaseExempt,
+        int retiredVoteCount) {
     public static final String UNKNOWN_STATE = "unknown";
 
     /** The failure detector's result. A wrong one costs only time: a node that is not live gets no lease. */
@@ -36,7 +41,7 @@ public record ClusterNode(
     }
 
     public ClusterNode(NodeDescriptor descriptor, long incarnation, Liveness liveness, boolean draining) {
-        this(descriptor, incarnation, liveness, draining, false, false, false, false);
+        this(descriptor, incarnation, liveness, draining, false, false, false, false, false, 0);
     }
 
     public int nodeId() {
@@ -65,27 +70,105 @@ public record ClusterNode(
         return isStatusConfirmed || !isLive() ? liveness.name().toLowerCase(Locale.ROOT) : UNKNOWN_STATE;
     }
 
+    public boolean hasLeaseExceptions() {
+        return isLeaseExempt || retiredVoteCount > 0;
+    }
+
     public ClusterNode withLiveness(Liveness value) {
-        return new ClusterNode(descriptor, incarnation, value, draining, slow, isNew, isLeaseSuspended, isStopped);
+        return new ClusterNode(
+                descriptor,
+                incarnation,
+                value,
+                draining,
+                slow,
+                isNew,
+                isLeaseSuspended,
+                isStopped,
+                isLeaseExempt,
+                retiredVoteCount);
     }
 
     public ClusterNode withDraining(boolean value) {
-        return new ClusterNode(descriptor, incarnation, liveness, value, slow, isNew, isLeaseSuspended, isStopped);
+        return new ClusterNode(
+                descriptor,
+                incarnation,
+                liveness,
+                value,
+                slow,
+                isNew,
+                isLeaseSuspended,
+                isStopped,
+                isLeaseExempt,
+                retiredVoteCount);
     }
 
     public ClusterNode withSlow(boolean value) {
-        return new ClusterNode(descriptor, incarnation, liveness, draining, value, isNew, isLeaseSuspended, isStopped);
+        return new ClusterNode(
+                descriptor,
+                incarnation,
+                liveness,
+                draining,
+                value,
+                isNew,
+                isLeaseSuspended,
+                isStopped,
+                isLeaseExempt,
+                retiredVoteCount);
     }
 
     public ClusterNode withNew(boolean value) {
-        return new ClusterNode(descriptor, incarnation, liveness, draining, slow, value, isLeaseSuspended, isStopped);
+        return new ClusterNode(
+                descriptor,
+                incarnation,
+                liveness,
+                draining,
+                slow,
+                value,
+                isLeaseSuspended,
+                isStopped,
+                isLeaseExempt,
+                retiredVoteCount);
     }
 
     public ClusterNode withLeaseSuspended(boolean value) {
-        return new ClusterNode(descriptor, incarnation, liveness, draining, slow, isNew, value, isStopped);
+        return new ClusterNode(
+                descriptor,
+                incarnation,
+                liveness,
+                draining,
+                slow,
+                isNew,
+                value,
+                isStopped,
+                isLeaseExempt,
+                retiredVoteCount);
+    }
+
+    public ClusterNode withLeaseExceptions(boolean isExempt, int voteCount) {
+        return new ClusterNode(
+                descriptor,
+                incarnation,
+                liveness,
+                draining,
+                slow,
+                isNew,
+                isLeaseSuspended,
+                isStopped,
+                isExempt,
+                voteCount);
     }
 
     public ClusterNode withStopped(boolean value) {
-        return new ClusterNode(descriptor, incarnation, liveness, draining, slow, isNew, isLeaseSuspended, value);
+        return new ClusterNode(
+                descriptor,
+                incarnation,
+                liveness,
+                draining,
+                slow,
+                isNew,
+                isLeaseSuspended,
+                value,
+                isLeaseExempt,
+                retiredVoteCount);
     }
 }

@@ -71,4 +71,8 @@ public final class FeatureVersion {
     public static final int SINGLE_COMMIT_POINT = 2;
 
     private FeatureVersion() {}
+
+    public static boolean introducesLeases(int oldVersion, int newVersion) {
+        return oldVersion < SERVING_LEASES && newVersion >= SERVING_LEASES;
+    }
 }

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** When nodes 3 to 5, which have all roles except the controller's, may answer, and what a schema change waits for. */
 class ServingLeaseSimulationTest extends ScriptedSimulationBase {
     private static final List<Integer> CONTROLLER_IDS = List.of(0, 1, 2);
+    private static final String UPGRADE = "ALTER SYSTEM SET feature_version = 2";
     private static final String READ = "SELECT cents FROM price_list";
     private static final String REFUSAL = "ERROR 57P03";
 
@@ -283,27 +284,109 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
-    void nodeThatMissedTheUpgradeRefusesReads() {
-        startClusterWithView(new VersionRange(1, 1));
-        cluster.setFeatureVersions(FeatureVersion.SUPPORTED);
-        cluster.nodeIds().forEach(id -> simulation.node(id).kill());
-        cluster.startNodesAndWait();
-        session = openSession(3);
-        session.execute(READ);
+    void changesWaitForANodeThatMissedTheUpgrade() {
+        prepareUpgrade();
         isolateNode(3);
-        openSession(4).execute("ALTER SYSTEM SET feature_version = 2", "DROP MATERIALIZED VIEW price_list");
-        String result = session.query(READ);
+        ScriptedSession admin = openSession(4);
+        assertThat(admin.query(UPGRADE)).isEqualTo("ERROR 08007");
+        // The next leader of the controller must wait too.
+        CONTROLLER_IDS.forEach(id -> simulation.node(id).kill());
+        CONTROLLER_IDS.forEach(cluster::startNode);
+        isolateNode(3);
+        runForSeconds(15);
 
-        knownBug.expectFailure("but was: \"100\"");
-        assertThat(result).isEqualTo(REFUSAL);
+        assertChangeWaitsForNode3();
     }
 
     @Test
-    void removedNodesGrantNoLease() {
-        List.of(6, 7).forEach(cluster::addEmptyNode);
-        cluster.startNodesAndWait();
-        session.execute("ALTER SYSTEM SET drain_node = 6", "ALTER SYSTEM SET drain_node = 7");
+    void upgradeIsRefusedWhileANodeMayBeCutOff() {
+        prepareUpgrade();
+        isolateNode(3);
+        runForSeconds(5);
+        assertThat(openSession(4).query(UPGRADE)).isEqualTo("ERROR 55000");
+
+        simulation.network().heal();
+        runForSeconds(5);
+        cluster.shutDownNode(3);
+        runForSeconds(10);
+        openSession(4).execute(UPGRADE, "DROP MATERIALIZED VIEW price_list");
+    }
+
+    @Test
+    void changeWaitsForANodeWhoseMajorityWasRemoved() {
+        addDrainedNodes();
+        simulation.network().partition(List.of(3, 6, 7), List.of(0, 1, 2, 4, 5));
+        runForSeconds(5);
+        openSession(4).execute("ALTER SYSTEM SET remove_node = 6", "ALTER SYSTEM SET remove_node = 7");
+
+        assertChangeWaitsForNode3();
+    }
+
+    @Test
+    void changeWaitsForANodeWhoseMajorityWasReplaced() {
+        simulation.network().partition(List.of(3, 5), List.of(0, 1, 2, 4));
+        runForSeconds(5);
+        simulation
+                .replaceNode(5)
+                .setHaltHandler(cause -> assertThat(cause).hasMessageContaining("node 5 was replaced"));
+        simulation.network().heal();
+        isolateNode(3);
+        simulation.network().connectReplacedNode(5, List.of(3));
+        cluster.startNode(5);
+        runForSeconds(10);
+
+        assertChangeWaitsForNode3();
+    }
+
+    @Test
+    void nodeThatHasLongBeenDownDoesNotCountRemovedNodes() {
+        addDrainedNodes();
+        simulation.node(5).kill();
+        runForSeconds(10);
+        List.of(6, 7).forEach(id -> simulation.node(id).kill());
+        runForSeconds(5);
+        session.execute("ALTER SYSTEM SET remove_node = 6", "ALTER SYSTEM SET remove_node = 7");
+
+        assertThat(measureMigration()).isLessThan(Duration.ofMillis(4500));
+    }
+
+    @Test
+    void removalOfEveryCrashedNodeEndsTheWait() {
+        addDrainedNodes();
+        List.of(5, 6, 7).forEach(id -> simulation.node(id).kill());
+        runForSeconds(5);
+        session.execute("ALTER SYSTEM SET remove_node = 6", "ALTER SYSTEM SET remove_node = 7");
+        assertThat(session.query("CREATE TABLE first_change (id int PRIMARY KEY)"))
+                .isEqualTo("ERROR 08007");
+        cluster.addEmptyNode(8);
+        cluster.startNode(8);
+        runForSeconds(10);
+        session.execute("ALTER SYSTEM SET drain_node = 5");
         runForSeconds(30);
+        session.execute("ALTER SYSTEM SET remove_node = 5");
+
+        assertThat(measureMigration()).isLessThan(Duration.ofMillis(4500));
+    }
+
+    @Test
+    void replacementOfANodeThatMissedTheUpgradeEndsTheWait() {
+        prepareUpgrade();
+        simulation.node(5).kill();
+        assertThat(session.query(UPGRADE)).isEqualTo("ERROR 08007");
+        simulation.replaceNode(5);
+        cluster.startNode(5);
+
+        assertThat(measureMigration()).isLessThan(Duration.ofMillis(4500));
+    }
+
+    @Test
+    void removedProcessRefusesReads() {
+        addDrainedNodes();
+        ScriptedSession removedSession = openSession(6);
+        removedSession.execute(READ);
+        isolateNode(3);
+        runForSeconds(10);
+        simulation.network().heal();
         simulation.network().partition(List.of(3, 6, 7), List.of(0, 1, 2, 4, 5));
         runForSeconds(5);
         openSession(4)
@@ -311,9 +394,10 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
                         "ALTER SYSTEM SET remove_node = 6",
                         "ALTER SYSTEM SET remove_node = 7",
                         "DROP MATERIALIZED VIEW price_list");
-        String result = session.query(READ);
+        assertThat(session.query(READ)).isEqualTo(REFUSAL);
+        String result = removedSession.query("SELECT count(*) FROM pg_class WHERE relname = 'price_list'");
 
-        knownBug.expectFailure("but was: \"100\"");
+        knownBug.expectFailure("but was: \"1\"");
         assertThat(result).isEqualTo(REFUSAL);
     }
 
@@ -323,6 +407,35 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
                 && execute.command() instanceof ControllerCommand.ChangeCatalog request
                 && (request.change() instanceof CatalogChange.ConfirmProvisional
                         || request.change() instanceof CatalogChange.RevertProvisional);
+    }
+
+    private void prepareUpgrade() {
+        startClusterWithView(new VersionRange(1, 1));
+        cluster.setFeatureVersions(FeatureVersion.SUPPORTED);
+        cluster.nodeIds().forEach(id -> simulation.node(id).kill());
+        cluster.startNodesAndWait();
+        session = openSession(3);
+        session.execute(READ);
+    }
+
+    private void addDrainedNodes() {
+        List.of(6, 7).forEach(cluster::addEmptyNode);
+        cluster.startNodesAndWait();
+        session.execute("ALTER SYSTEM SET drain_node = 6", "ALTER SYSTEM SET drain_node = 7");
+        runForSeconds(30);
+    }
+
+    /** Node 3 cannot know that it is outdated, so the change must not return while that node answers. */
+    private void assertChangeWaitsForNode3() {
+        ScriptedSession admin = openSession(4);
+        admin.sendQuery("DROP MATERIALIZED VIEW price_list");
+        runForSeconds(8);
+        assertThat(session.execute(READ)).isEqualTo("100");
+        assertThat(admin.hasResponse()).isFalse();
+
+        simulation.network().heal();
+        assertThat(admin.awaitResult()).isEmpty();
+        assertThat(session.query(READ)).isIn("ERROR 42P01", REFUSAL);
     }
 
     private void dropFeedMessages(int nodeId) {

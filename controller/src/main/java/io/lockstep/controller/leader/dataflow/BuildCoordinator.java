@@ -316,7 +316,7 @@ public final class BuildCoordinator {
             }
         }
         if (build.change() instanceof CatalogChange.Upgrade upgrade) {
-            // A node may have returned to the previous release meanwhile.
+            // A node may have gone down, or returned to the previous release, meanwhile.
             FeatureUpgrades.checkNodeSupport(metadata.current(), upgrade.featureVersion());
         }
         return changed;

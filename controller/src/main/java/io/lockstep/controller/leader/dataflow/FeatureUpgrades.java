@@ -14,6 +14,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.analyzer.CatalogRebinder;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.InvalidDefinition;
 import java.util.HashSet;
 import java.util.List;
@@ -76,6 +77,22 @@ public final class FeatureUpgrades {
                                 "feature_version cannot be %d: node %d supports version %s"
                                         .formatted(version, node.nodeId(), supported))
                         .withHint("Start every node with a release that supports it, or remove the node.");
+            }
+        }
+        if (FeatureVersion.introducesLeases(metadata.catalog().featureVersion(), version)) {
+            checkNodesAreReachable(metadata, version);
+        }
+    }
+
+    /** A node that misses the version serves without a lease, so every schema change would have to wait for it. */
+    private static void checkNodesAreReachable(ClusterMetadata metadata, int version) {
+        for (ClusterNode node : metadata.nodes().values()) {
+            if (!node.isLive() && !node.isStopped()) {
+                throw new SqlException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "feature_version cannot be %d: node %d is down, and may still be running"
+                                        .formatted(version, node.nodeId()))
+                        .withHint("Start, replace or remove the node.");
             }
         }
     }
