@@ -42,6 +42,7 @@ replacing or removing it always ends it. The error names it.
   `removedProcessRefusesReads` is the expected failure.
 - A successor that starts with a copy of the data directory counts as a restart. Counting every change of address as a replacement
   was rejected by reasoning: where each restart changes the address, a restart of two of three nodes would block schema changes.
+  `changeWaitsForANodeWhoseMajorityWasReplacedByACopy` is the expected failure.
 
 ## Test
 

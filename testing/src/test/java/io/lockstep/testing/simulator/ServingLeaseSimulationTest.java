@@ -11,6 +11,7 @@ import io.lockstep.runtime.Message;
 import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.simulation.SimulatedNetwork;
+import io.lockstep.simulation.SimulatedNode.StorageImage;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.FeatureVersion;
 import java.time.Duration;
@@ -324,16 +325,7 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
 
     @Test
     void changeWaitsForANodeWhoseMajorityWasReplaced() {
-        simulation.network().partition(List.of(3, 5), List.of(0, 1, 2, 4));
-        runForSeconds(5);
-        simulation
-                .replaceNode(5)
-                .setHaltHandler(cause -> assertThat(cause).hasMessageContaining("node 5 was replaced"));
-        simulation.network().heal();
-        isolateNode(3);
-        simulation.network().connectReplacedNode(5, List.of(3));
-        cluster.startNode(5);
-        runForSeconds(10);
+        replaceNodeBesideNode3(StorageImage.EMPTY);
 
         assertChangeWaitsForNode3();
     }
@@ -407,6 +399,33 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
                 && execute.command() instanceof ControllerCommand.ChangeCatalog request
                 && (request.change() instanceof CatalogChange.ConfirmProvisional
                         || request.change() instanceof CatalogChange.RevertProvisional);
+    }
+
+    @Test
+    void changeWaitsForANodeWhoseMajorityWasReplacedByACopy() {
+        replaceNodeBesideNode3(simulation.node(5).captureStorage());
+        ScriptedSession admin = openSession(4);
+        admin.sendQuery("DROP MATERIALIZED VIEW price_list");
+        runForSeconds(8);
+        assertThat(session.execute(READ)).isEqualTo("100");
+
+        knownBug.expectFailure("the change has returned");
+        assertThat(admin.hasResponse()).as("the change has returned").isFalse();
+    }
+
+    /** Replaces node 5, whose old process keeps running and reaches only node 3. */
+    private void replaceNodeBesideNode3(StorageImage image) {
+        simulation.network().partition(List.of(3, 5), List.of(0, 1, 2, 4));
+        runForSeconds(5);
+        simulation
+                .replaceNode(5)
+                .setHaltHandler(cause -> assertThat(cause).hasMessageContaining("node 5 was replaced"));
+        simulation.node(5).restoreStorage(image);
+        simulation.network().heal();
+        isolateNode(3);
+        simulation.network().connectReplacedNode(5, List.of(3));
+        cluster.startNode(5);
+        runForSeconds(10);
     }
 
     private void prepareUpgrade() {
