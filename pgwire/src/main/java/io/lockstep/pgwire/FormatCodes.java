@@ -56,6 +56,11 @@ public final class FormatCodes {
         return binaryFlags[binaryFlags.length == 1 ? 0 : index];
     }
 
+    /** Returns whether these codes fit any number of values. */
+    public boolean isUniform() {
+        return binaryFlags.length == 1;
+    }
+
     static void checkCount(int codeCount, int valueCount, String kind) {
         if (codeCount > 1 && codeCount != valueCount) {
             throw MessageReader.createViolation(

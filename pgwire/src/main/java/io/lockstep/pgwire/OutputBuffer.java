@@ -7,6 +7,7 @@ import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.codec.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,18 @@ public final class OutputBuffer {
         requestFlush();
         flush();
         addToBacklog(ByteBuffer.wrap(messages, 0, length));
+    }
+
+    /** Removes {@code message} if it is the last one and no flush has included it. Returns whether it has. */
+    public boolean tryRetract(ByteWriter message) {
+        ByteWriter pending = writer();
+        int offset = pending.size() - message.size();
+        if (offset < (deferred == null ? flushableBytes : 0)
+                || !Arrays.equals(pending.array(), offset, pending.size(), message.array(), 0, message.size())) {
+            return false;
+        }
+        pending.setSize(offset);
+        return true;
     }
 
     public boolean isFull() {

@@ -143,13 +143,13 @@ final class ClientHandler implements FrontendHandler {
         PreparedStatement statement = registry.getStatement(statementName);
         BackendMessages.writeParameterDescription(session.output(), statement.parameterTypes());
         statement.describeResult(session.output(), FormatCodes.TEXT);
+        statement.markColumnsKnown();
         runStep(LoopFuture.DONE);
     }
 
     @Override
     public void onDescribePortal(String portalName) {
-        Portal portal = registry.getPortal(portalName);
-        portal.statement().describeResult(session.output(), portal.formats());
+        registry.getPortal(portalName).describeResult(session);
         runStep(LoopFuture.DONE);
     }
 

@@ -18,6 +18,7 @@ import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.type.Jsonb;
 import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that change the session or the cluster, and may have to wait. */
@@ -93,13 +94,34 @@ final class SideEffectFunctions {
 
     private static LoopFuture<Long> advanceSequence(Session session, Object[] arguments) {
         session.checkAccess(Privilege.WRITE, "nextval()");
+        return useSequence(
+                session,
+                arguments,
+                sequence -> publishSequence(session, sequence).thenCompose(_ -> takeNextValue(session, sequence)));
+    }
+
+    /** Runs {@code action} on the sequence of {@code arguments}, once no other transaction has changed it provisionally. */
+    private static LoopFuture<Long> useSequence(
+            Session session, Object[] arguments, Function<Sequence, LoopFuture<Long>> action) {
         TableLock conflict = findSequenceConflict(session, arguments);
         if (conflict != null) {
             return awaitSameSequence(session, conflict, arguments)
-                    .thenCompose(_ -> advanceSequence(session, arguments));
+                    .thenCompose(_ -> useSequence(session, arguments, action));
         }
         Sequence sequence = getSequence(session, arguments);
-        return publishSequence(session, sequence).thenCompose(_ -> takeNextValue(session, sequence));
+        Catalog catalog = session.lane().cluster().metadata().catalog();
+        return action.apply(sequence).exceptionallyCompose(failure -> {
+            if (!Futures.hasSqlState(failure, SqlState.UNDEFINED_TABLE) || catalog.findSequence(sequence.id()) == null) {
+                return LoopFuture.failedFuture(failure);
+            }
+            // The controller has a newer catalog, whose drop may still be rolled back.
+            return session.awaitCatalogAfter(catalog.version()).thenCompose(newer -> {
+                if (newer.findSequence(sequence.id()) == null && findSequenceConflict(session, arguments) == null) {
+                    throw new SqlException(ShardResult.STALE_PLAN);
+                }
+                return useSequence(session, arguments, action);
+            });
+        });
     }
 
     private static LoopFuture<Long> takeNextValue(Session session, Sequence sequence) {
@@ -120,11 +142,10 @@ final class SideEffectFunctions {
 
     private static LoopFuture<Long> setSequence(Session session, Object[] arguments) {
         session.checkAccess(Privilege.WRITE, "setval()");
-        TableLock conflict = findSequenceConflict(session, arguments);
-        if (conflict != null) {
-            return awaitSameSequence(session, conflict, arguments).thenCompose(_ -> setSequence(session, arguments));
-        }
-        Sequence sequence = getSequence(session, arguments);
+        return useSequence(session, arguments, sequence -> setValue(session, sequence, arguments));
+    }
+
+    private static LoopFuture<Long> setValue(Session session, Sequence sequence, Object[] arguments) {
         long value = (long) arguments[1];
         if (value < sequence.minValue() || value > sequence.maxValue()) {
             throw new SqlException(

@@ -2,7 +2,12 @@ package io.lockstep.gateway.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.write.PreparedWrite;
+import io.lockstep.pgwire.BackendMessages;
+import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.pgwire.BindMessage;
 import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.pgwire.PackedParameters;
@@ -27,6 +32,7 @@ public final class Portal {
     private boolean hasStarted;
     private boolean isHoldable;
     private boolean isUndescribed;
+    private int descriptionCount;
     private boolean hasAwaitedSchema;
     private @Nullable ResultCursor cursor;
 
@@ -47,6 +53,7 @@ public final class Portal {
         statement = target;
         hasStarted = false;
         isUndescribed = false;
+        descriptionCount = 0;
         hasAwaitedSchema = false;
         isHoldable = false;
         cursor = null;
@@ -74,6 +81,37 @@ public final class Portal {
 
     public PackedParameters parameters() {
         return parameters;
+    }
+
+    /** Writes RowDescription or NoData. */
+    public void describeResult(Session session) {
+        descriptionCount++;
+        statement().describeResult(session.output(), formats);
+    }
+
+    /** Like {@link PreparedStatement#recompile}, but the result columns may change until the client can know them. */
+    LoopFuture<CompiledStatement> recompile(Session session, Catalog catalog) {
+        PreparedStatement prepared = statement();
+        return prepared.recompile(session, catalog).exceptionallyCompose(failure -> {
+            boolean canReplace = !prepared.mayClientKnowColumns() && formats.isUniform() && (isUndescribed || descriptionCount == 1);
+            return canReplace && Futures.isError(failure, BackendMessages.CHANGED_RESULT_TYPE)
+                    ? prepared.prepareAgain(session, catalog).thenApply(replacement -> replaceStatement(session, replacement))
+                    : LoopFuture.failedFuture(failure);
+        });
+    }
+
+    /** Switches to {@code replacement} and its description, or fails with 40001 if the old description has been sent. */
+    private CompiledStatement replaceStatement(Session session, PreparedStatement replacement) {
+        if (!isUndescribed) {
+            ByteWriter description = new ByteWriter();
+            statement().describeResult(description, formats);
+            if (!session.connection().output().tryRetract(description)) {
+                throw PreparedWrite.createSchemaChangeError();
+            }
+            replacement.describeResult(session.output(), formats);
+        }
+        statement = replacement;
+        return replacement.compiled();
     }
 
     @Nullable

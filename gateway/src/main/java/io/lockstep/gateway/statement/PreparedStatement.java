@@ -32,6 +32,7 @@ public final class PreparedStatement {
 
     private CompiledStatement compiled;
     private FormatCodes lastFormats = FormatCodes.TEXT;
+    private boolean mayClientKnowColumns;
 
     PreparedStatement(ParsedStatement parsed, CompiledStatement compiled, @Nullable List<ResultColumn> columns) {
         this.parsed = parsed;
@@ -68,6 +69,15 @@ public final class PreparedStatement {
         } else {
             compiled.writeRowDescription(out, formats);
         }
+    }
+
+    /** Records that the client may rely on the result columns beyond one portal's description. */
+    public void markColumnsKnown() {
+        mayClientKnowColumns = true;
+    }
+
+    boolean mayClientKnowColumns() {
+        return mayClientKnowColumns;
     }
 
     /** Throws if {@code transaction} has failed and this statement does not end that state. */
@@ -121,14 +131,32 @@ public final class PreparedStatement {
         return compiled;
     }
 
-    /** Returns the result of {@link #recompile} if it is cached. */
+    /** Returns the result of {@link #recompile} if it is cached and has the same interface. */
     @Nullable
     CompiledStatement findCompiled(Session session, Catalog catalog) {
         CompiledStatement current = typed.findCompiled(session, catalog);
-        return (current == null || !hasSameParameterTypes(current)) ? null : adoptCompiled(current);
+        if (current == null || !(current.equals(compiled) || hasSameInterface(current))) {
+            return null;
+        }
+        compiled = current;
+        return current;
     }
 
     LoopFuture<CompiledStatement> recompile(Session session, Catalog catalog) {
+        return compileWithSameParameterTypes(session, catalog).thenApply(this::adoptCompiled);
+    }
+
+    /** Returns a copy that has the result columns of {@code catalog}. */
+    LoopFuture<PreparedStatement> prepareAgain(Session session, Catalog catalog) {
+        return compileWithSameParameterTypes(session, catalog).thenApply(current -> {
+            if (!hasSameParameterTypes(current)) {
+                throw new SqlException(BackendMessages.CHANGED_RESULT_TYPE);
+            }
+            return new PreparedStatement(parsed, current, current.bound().columns());
+        });
+    }
+
+    private LoopFuture<CompiledStatement> compileWithSameParameterTypes(Session session, Catalog catalog) {
         return typed.compile(session, catalog)
                 .thenCompose(current -> {
                     if (hasSameParameterTypes(current)) {
@@ -136,8 +164,7 @@ public final class PreparedStatement {
                     }
                     typed = new ParsedStatement(parsed, parameterTypes(), /* expandsViews= */ false);
                     return typed.compile(session, catalog);
-                })
-                .thenApply(this::adoptCompiled);
+                });
     }
 
     /** Returns a compilation for one execution, which computes the views that it reads from their tables. */
@@ -158,10 +185,13 @@ public final class PreparedStatement {
         return current;
     }
 
+    private boolean hasSameInterface(CompiledStatement other) {
+        return ResultColumn.haveEqualNamesAndTypes(other.bound().columns(), compiled.bound().columns())
+                && hasSameParameterTypes(other);
+    }
+
     private CompiledStatement checkSameInterface(CompiledStatement other) {
-        if (!ResultColumn.haveEqualNamesAndTypes(
-                        other.bound().columns(), compiled.bound().columns())
-                || !hasSameParameterTypes(other)) {
+        if (!hasSameInterface(other)) {
             throw new SqlException(BackendMessages.CHANGED_RESULT_TYPE);
         }
         return other;

@@ -108,7 +108,7 @@ public final class StatementExecutor {
         if (portal.statement().compiled().command() instanceof Command.Write) {
             portal.markUndescribed();
         } else if (portal.statement().returnsRows()) {
-            portal.statement().describeResult(session.output(), portal.formats());
+            portal.describeResult(session);
         }
         return execute(portal, 0);
     }
@@ -190,9 +190,7 @@ public final class StatementExecutor {
         CompiledStatement cached = portal.statement().findCompiled(session, catalog);
         return cached != null
                 ? startCompiled(cached, portal, rowLimit)
-                : portal.statement()
-                        .recompile(session, catalog)
-                        .thenCompose(statement -> startCompiled(statement, portal, rowLimit));
+                : portal.recompile(session, catalog).thenCompose(statement -> startCompiled(statement, portal, rowLimit));
     }
 
     private LoopFuture<Void> startCompiled(CompiledStatement statement, Portal portal, long rowLimit) {

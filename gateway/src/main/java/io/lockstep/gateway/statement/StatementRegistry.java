@@ -154,6 +154,7 @@ public final class StatementRegistry {
                             + MAX_STATEMENT_TEXT_LENGTH + " characters in total");
         }
         retainStatement(name, statement, name.length());
+        statement.markColumnsKnown();
         statements.put(name, statement);
         textLength += statement.parsed().textLength();
     }

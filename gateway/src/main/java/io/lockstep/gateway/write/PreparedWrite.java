@@ -194,7 +194,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
         return rebound.plan();
     }
 
-    static SqlException createSchemaChangeError() {
+    public static SqlException createSchemaChangeError() {
         return new SqlException(
                 SqlState.SERIALIZATION_FAILURE, "could not serialize access due to a concurrent schema change");
     }

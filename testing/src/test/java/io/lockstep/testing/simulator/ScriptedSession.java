@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.simulation.Simulation;
 import io.lockstep.testing.simulator.SqlClient.Response;
+import java.util.List;
 
 /** A session whose calls run the simulation until they are answered. A result is {@code a,b;c,d} or {@code ERROR 42P01}. */
 final class ScriptedSession {
@@ -70,6 +71,10 @@ final class ScriptedSession {
     /** Returns the value of {@code lockstep.token} in the last ParameterStatus. */
     String getReportedToken() {
         return client.token();
+    }
+
+    List<Integer> getDescribedColumnCounts() {
+        return client.getDescribedColumnCounts();
     }
 
     void close() {

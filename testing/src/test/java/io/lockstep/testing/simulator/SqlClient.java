@@ -36,6 +36,7 @@ public final class SqlClient implements SimulatedConnection.Client {
     private List<String> rows = new ArrayList<>();
     private List<String> tags = new ArrayList<>();
     private List<String> notices = new ArrayList<>();
+    private final List<Integer> describedColumnCounts = new ArrayList<>();
     private Consumer<String> copyListener = row -> rows.add(row);
     private byte[] backendKey;
     private Map<Character, String> errorFields = new HashMap<>();
@@ -133,8 +134,14 @@ public final class SqlClient implements SimulatedConnection.Client {
     public void sendRequest(FrontendMessages messages, Duration responseTimeout, Consumer<Response> onResponse) {
         checkState(callback == null, "a request is in flight");
         callback = onResponse;
+        describedColumnCounts.clear();
         timeout = simulation.schedule(isClosed() ? 0 : responseTimeout.toNanos(), this::close);
         connection.send(messages.toByteArray());
+    }
+
+    /** Returns the number of columns in each RowDescription of the last request. */
+    List<Integer> getDescribedColumnCounts() {
+        return describedColumnCounts;
     }
 
     /** Sends more of the request in flight, such as the end of its COPY data. */
@@ -182,6 +189,7 @@ public final class SqlClient implements SimulatedConnection.Client {
 
     private void handleMessage(char type, ByteBuf body) {
         switch (type) {
+            case 'T' -> describedColumnCounts.add(body.readUnsignedShort());
             case 'D' -> rows.add(readRow(body));
             case 'd' -> copyListener.accept(body.toString(UTF_8).stripTrailing());
             case 'C' -> {
