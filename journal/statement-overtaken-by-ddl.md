@@ -16,6 +16,11 @@ would have needed a check in every writer of rows, including the page read.
 An insert that had passed its check of table locks asked the controller for a sequence range, after another session's provisional `DROP TABLE`. The
 controller answered from that catalog. `nextval` and `setval` now wait for the newer catalog, and then for the lock as usual.
 
+## A shard key update failed with 25000
+
+Found by an independent model tester of the clients. Rows of a referenced table cannot move, and the update was planned with another session's
+provisional foreign key. `TableLock.blocksWrite` now makes it wait.
+
 ## Cost
 
 None for statements that meet no DDL.

@@ -111,7 +111,8 @@ final class SideEffectFunctions {
         Sequence sequence = getSequence(session, arguments);
         Catalog catalog = session.lane().cluster().metadata().catalog();
         return action.apply(sequence).exceptionallyCompose(failure -> {
-            if (!Futures.hasSqlState(failure, SqlState.UNDEFINED_TABLE) || catalog.findSequence(sequence.id()) == null) {
+            if (!Futures.hasSqlState(failure, SqlState.UNDEFINED_TABLE)
+                    || catalog.findSequence(sequence.id()) == null) {
                 return LoopFuture.failedFuture(failure);
             }
             // The controller has a newer catalog, whose drop may still be rolled back.

@@ -6,12 +6,12 @@ import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.write.PreparedWrite;
 import io.lockstep.pgwire.BackendMessages;
-import io.lockstep.runtime.async.LoopFuture;
-import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.pgwire.BindMessage;
 import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.pgwire.PackedParameters;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.catalog.Catalog;
 import java.time.ZoneId;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -93,9 +93,11 @@ public final class Portal {
     LoopFuture<CompiledStatement> recompile(Session session, Catalog catalog) {
         PreparedStatement prepared = statement();
         return prepared.recompile(session, catalog).exceptionallyCompose(failure -> {
-            boolean canReplace = !prepared.mayClientKnowColumns() && formats.isUniform() && (isUndescribed || descriptionCount == 1);
+            boolean canReplace =
+                    !prepared.mayClientKnowColumns() && formats.isUniform() && (isUndescribed || descriptionCount == 1);
             return canReplace && Futures.isError(failure, BackendMessages.CHANGED_RESULT_TYPE)
-                    ? prepared.prepareAgain(session, catalog).thenApply(replacement -> replaceStatement(session, replacement))
+                    ? prepared.prepareAgain(session, catalog)
+                            .thenApply(replacement -> replaceStatement(session, replacement))
                     : LoopFuture.failedFuture(failure);
         });
     }

@@ -157,14 +157,13 @@ public final class PreparedStatement {
     }
 
     private LoopFuture<CompiledStatement> compileWithSameParameterTypes(Session session, Catalog catalog) {
-        return typed.compile(session, catalog)
-                .thenCompose(current -> {
-                    if (hasSameParameterTypes(current)) {
-                        return LoopFuture.completedFuture(current);
-                    }
-                    typed = new ParsedStatement(parsed, parameterTypes(), /* expandsViews= */ false);
-                    return typed.compile(session, catalog);
-                });
+        return typed.compile(session, catalog).thenCompose(current -> {
+            if (hasSameParameterTypes(current)) {
+                return LoopFuture.completedFuture(current);
+            }
+            typed = new ParsedStatement(parsed, parameterTypes(), /* expandsViews= */ false);
+            return typed.compile(session, catalog);
+        });
     }
 
     /** Returns a compilation for one execution, which computes the views that it reads from their tables. */
@@ -186,7 +185,8 @@ public final class PreparedStatement {
     }
 
     private boolean hasSameInterface(CompiledStatement other) {
-        return ResultColumn.haveEqualNamesAndTypes(other.bound().columns(), compiled.bound().columns())
+        return ResultColumn.haveEqualNamesAndTypes(
+                        other.bound().columns(), compiled.bound().columns())
                 && hasSameParameterTypes(other);
     }
 

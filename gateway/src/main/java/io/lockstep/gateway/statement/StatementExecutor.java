@@ -190,7 +190,8 @@ public final class StatementExecutor {
         CompiledStatement cached = portal.statement().findCompiled(session, catalog);
         return cached != null
                 ? startCompiled(cached, portal, rowLimit)
-                : portal.recompile(session, catalog).thenCompose(statement -> startCompiled(statement, portal, rowLimit));
+                : portal.recompile(session, catalog)
+                        .thenCompose(statement -> startCompiled(statement, portal, rowLimit));
     }
 
     private LoopFuture<Void> startCompiled(CompiledStatement statement, Portal portal, long rowLimit) {

@@ -31,12 +31,16 @@ public final class PartialCommits {
         });
     }
 
+    /** Returns whether a client may take {@code error} to mean that nothing was written. */
+    static boolean invitesRetry(SqlError error) {
+        return !STATEMENT_ERROR_CLASSES.contains(error.sqlState().substring(0, 2))
+                && !error.sqlState().equals(SqlState.QUERY_CANCELED)
+                && !error.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
+    }
+
     /** Returns {@code error} extended by the statement that {@code committedPart} stays committed. */
     public static SqlError describe(SqlError error, String committedPart) {
-        boolean isMisleading =
-                !STATEMENT_ERROR_CLASSES.contains(error.sqlState().substring(0, 2))
-                        && !error.sqlState().equals(SqlState.QUERY_CANCELED)
-                        && !error.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
+        boolean isMisleading = invitesRetry(error);
         return new SqlError(
                 isMisleading ? SqlState.TRANSACTION_RESOLUTION_UNKNOWN : error.sqlState(),
                 error.message() + " (already committed: " + committedPart + ")",

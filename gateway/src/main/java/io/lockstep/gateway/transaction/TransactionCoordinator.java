@@ -228,7 +228,12 @@ public final class TransactionCoordinator {
 
     /** Returns {@code error}, extended by what this transaction has committed despite it. */
     public SqlError describeEarlyCommits(SqlError error) {
-        return hasCommittedRows ? PartialCommits.describe(error, "earlier writes of this transaction") : error;
+        if (hasCommittedRows) {
+            return PartialCommits.describe(error, "earlier writes of this transaction");
+        }
+        return hasCommittedSchema && PartialCommits.invitesRetry(error)
+                ? PartialCommits.describe(error, "earlier schema changes of this transaction")
+                : error;
     }
 
     /** Never fails. */

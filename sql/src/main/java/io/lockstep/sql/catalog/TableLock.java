@@ -76,7 +76,23 @@ public record TableLock(
                 return true;
             }
         }
-        return blocksWrite(write.tableId(), write instanceof WritePlan.Delete);
+        return blocksWrite(write.tableId(), write instanceof WritePlan.Delete)
+                || (write instanceof WritePlan.Update update && blocksShardKeyUpdate(catalog, update));
+    }
+
+    /** The rows of a referenced table cannot change their shard key, so the outcome depends on a new foreign key. */
+    private boolean blocksShardKeyUpdate(Catalog catalog, WritePlan.Update update) {
+        UndoRecord changes = undo;
+        int shardKeyColumn = catalog.getTable(update.tableId()).getShardKeyColumn();
+        return changes != null
+                && update.assignments().stream().anyMatch(assignment -> assignment.column() == shardKeyColumn)
+                && changes.changedIds().stream()
+                        .anyMatch(id -> referencesTable(catalog.findTable(id), update.tableId())
+                                && !referencesTable(changes.originals().findTable(id), update.tableId()));
+    }
+
+    private static boolean referencesTable(@Nullable Table child, int parentTableId) {
+        return child != null && child.foreignKeys().stream().anyMatch(key -> key.parentTableId() == parentTableId);
     }
 
     /** Returns the tables that the owner has provisionally created or truncated, which nobody else may read yet. */

@@ -196,8 +196,8 @@ final class StatementComparator {
         boolean followsEarlyCommit = actual.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN)
                 && actual.messages()
                         .getLast()
-                        .endsWith(
-                                "the schema was changed concurrently (already committed: earlier writes of this transaction)");
+                        .matches(
+                                "(?s).*the schema was changed concurrently \\(already committed: earlier (writes|schema changes) of this transaction\\)");
         return environment.isConcurrent()
                 && isInBlock
                 && differences.hasSchemaChanges()

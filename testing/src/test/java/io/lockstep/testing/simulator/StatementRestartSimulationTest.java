@@ -2,7 +2,6 @@ package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.simulation.SimulatedNetwork;
 import java.time.Duration;
@@ -22,9 +21,7 @@ class StatementRestartSimulationTest extends ScriptedSimulationBase {
     void createTable() {
         session = startClusterWithGateway();
         migration = openSession(0);
-        session.execute(
-                "CREATE TABLE prices (id int PRIMARY KEY, cents int)",
-                "INSERT INTO prices VALUES (1, 100)");
+        session.execute("CREATE TABLE prices (id int PRIMARY KEY, cents int)", "INSERT INTO prices VALUES (1, 100)");
     }
 
     @ParameterizedTest
@@ -51,13 +48,18 @@ class StatementRestartSimulationTest extends ScriptedSimulationBase {
             page | PORTAL    | false | 2 | ERROR 0A000
             """)
     void columnsChangeOnlyIfTheClientCannotKnowThem(
-            String statementName, FrontendMessages.Target target, boolean isFlushed, int expectedColumnCount, String expectedResult) {
+            String statementName,
+            FrontendMessages.Target target,
+            boolean isFlushed,
+            int expectedColumnCount,
+            String expectedResult) {
         delayNextRequests();
         FrontendMessages messages = new FrontendMessages()
                 .addParse(statementName, "SELECT * FROM prices")
                 .addBind("", statementName)
                 .addDescribe(target, "");
-        session.sendMessages((isFlushed ? messages.addFlush() : messages).addExecute("", 0).addSync());
+        session.sendMessages(
+                (isFlushed ? messages.addFlush() : messages).addExecute("", 0).addSync());
         migration.execute(ADD_COLUMN);
 
         assertThat(session.awaitResult()).isEqualTo(expectedResult);
@@ -83,6 +85,28 @@ class StatementRestartSimulationTest extends ScriptedSimulationBase {
         migration.execute(ending);
 
         assertThat(session.awaitResult()).isEqualTo(expectedResult);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ROLLBACK, 9", "COMMIT, ERROR 25000"})
+    void shardKeyUpdateWaitsForAnUncommittedForeignKey(String ending, String expectedResult) {
+        session.execute("SET lockstep.atomicity = 'per_key'");
+        migration.execute("BEGIN", "CREATE TABLE offers (id int PRIMARY KEY REFERENCES prices)", "TABLE offers");
+        session.sendQuery("UPDATE prices SET id = 9 WHERE id = 1 RETURNING id");
+        runForSeconds(1);
+        migration.execute(ending);
+
+        assertThat(session.awaitResult()).isEqualTo(expectedResult);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CREATE SEQUENCE ids, ERROR 08007", "DROP SEQUENCE IF EXISTS ids, ERROR 55P03"})
+    void errorAllowsNoRetryAfterDdlHasCommittedEarly(String ddl, String expectedResult) {
+        session.execute("BEGIN", "UPDATE prices SET cents = 200 WHERE id = 1");
+        migration.execute("SET lock_timeout = '1s'");
+
+        assertThat(migration.query(ddl + "; BEGIN; UPDATE prices SET cents = 300 WHERE id = 1; COMMIT"))
+                .isEqualTo(expectedResult);
     }
 
     /** Lets the migration overtake what {@link #session} asks of the shards and the controller. */
