@@ -25,5 +25,4 @@ overload of both feature versions, and every cast, with short but extreme ones: 
 About 340 statements that nest or repeat one construct, up to 140 levels or 30,000 items, ran as a keyed read, a write, a check and a view on three
 nodes of 1g. With a `statement_timeout` of 2 s, each ended within 3 s, and no other session waited 0.4 s.
 
-Not fixed: with a longer timeout, a view over 150,000 rows of `VALUES` reached the controller, whose leader plans it on its loop. The controller
-changed its leader several times. In one of two runs, just after other large statements, the gateway's node ran out of heap.
+With a longer timeout, a view over 150,000 rows of `VALUES` ended a node: see [large-definitions.md](large-definitions.md).

@@ -151,6 +151,7 @@ final class CommandExecutor {
                                     retainedNumber,
                                     draft.latestCut().number()));
         }
+        builds.checkChangeFeed(relationId);
         Catalog catalog = draft.metadata().catalog();
         // If the provisional changes commit and affect the relation, the gateway ends the feed.
         return placer.startDataflow(

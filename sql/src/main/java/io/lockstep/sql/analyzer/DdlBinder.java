@@ -90,6 +90,9 @@ final class DdlBinder {
         if (!analysis.getParameterTypes().isEmpty()) {
             throw SqlException.unsupported("a parameter in a schema statement");
         }
+        if (command instanceof Command.Ddl bound && bound.change() != null) {
+            DefinitionLimits.checkChange(catalog, bound.change());
+        }
         return command;
     }
 

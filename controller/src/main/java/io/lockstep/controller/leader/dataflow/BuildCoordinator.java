@@ -80,6 +80,11 @@ public final class BuildCoordinator {
         this.readableTimer = new ConditionTimer(draft);
     }
 
+    /** Throws if the nodes have no memory for the plan of another change feed over {@code relationId}. */
+    public void checkChangeFeed(int relationId) {
+        limits.checkChangeFeed(relationId);
+    }
+
     public void startChange(UUID requestId, CatalogChange change) {
         startChange(requestId, change, null);
     }
@@ -101,7 +106,7 @@ public final class BuildCoordinator {
         Catalog next = computeNextCatalog(build);
         if (!build.isRollback() && !build.isResolution()) {
             checkBuildLimit();
-            limits.checkChange(next);
+            limits.checkChange(change, next);
         }
         if (!next.listChangedIds(catalog).isEmpty()) {
             abortUpgrade();

@@ -4,11 +4,14 @@ import com.google.common.base.Suppliers;
 import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.leader.MetadataEditor;
 import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.DefinitionSizes;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.View;
 import java.util.Collections;
@@ -28,14 +31,20 @@ final class CatalogLimits {
 
     private static final int NODE_BYTES_PER_DATAFLOW = 1 << 20;
 
-    /** The encoded bytes of some relations, and the dataflows that they need. */
-    private record Size(long bytes, long dataflowCount) {
+    /** Each dataflow has its own plan. The copies of one plan node take about 160 bytes of a node's heap. */
+    private static final int NODE_BYTES_PER_PLAN_NODE = 2048;
+
+    private static final int NODE_BYTES_PER_PLAN_BYTE = 64;
+
+    /** The encoded bytes of some relations, the dataflows that they need, and the size of the plans of those. */
+    private record Size(long bytes, long dataflowCount, DefinitionSizes.Size plans) {
         Size plus(Size other) {
-            return new Size(bytes + other.bytes, dataflowCount + other.dataflowCount);
+            return new Size(bytes + other.bytes, dataflowCount + other.dataflowCount, plans.plus(other.plans));
         }
 
         Size minus(Size other) {
-            return new Size(bytes - other.bytes, dataflowCount - other.dataflowCount);
+            return new Size(
+                    bytes - other.bytes, dataflowCount - other.dataflowCount, plans.plus(other.plans.times(-1)));
         }
     }
 
@@ -43,7 +52,7 @@ final class CatalogLimits {
     /** The size when this leadership started. Another thread measures it, usually long before the first schema change. */
     private final Supplier<Size> initialSize;
 
-    private Size recordedGrowth = new Size(0, 0);
+    private Size recordedGrowth = new Size(0, 0, DefinitionSizes.Size.EMPTY);
 
     CatalogLimits(Draft draft) {
         metadata = draft.metadata();
@@ -53,7 +62,7 @@ final class CatalogLimits {
     }
 
     /** Checks a successor of the current catalog. One that is already above a limit may always shrink. */
-    void checkChange(Catalog next) {
+    void checkChange(CatalogChange change, Catalog next) {
         Size growth = measureGrowth(metadata.catalog(), next);
         Size size = initialSize.get().plus(recordedGrowth).plus(growth);
         long maxBytes = Math.min(MAX_CATALOG_BYTES, findLeastMemoryBytes(_ -> true) / NODE_BYTES_PER_CATALOG_BYTE);
@@ -69,6 +78,38 @@ final class CatalogLimits {
         if (growth.dataflowCount() > 0) {
             PartitionLimits.checkDataflowCount(metadata.current(), size.dataflowCount());
         }
+        if (growth.plans().exceeds(DefinitionSizes.Size.EMPTY) && !keepsDefinitions(change)) {
+            checkPlanGrowth(growth.plans());
+        }
+    }
+
+    void checkChangeFeed(int relationId) {
+        checkPlanGrowth(new DefinitionSizes(metadata.catalog()).measureRelation(relationId));
+    }
+
+    private void checkPlanGrowth(DefinitionSizes.Size growth) {
+        DefinitionSizes sizes = new DefinitionSizes(metadata.catalog());
+        DefinitionSizes.Size current = initialSize.get().plus(recordedGrowth).plans();
+        for (Dataflow dataflow : metadata.current().dataflows().values()) {
+            if (dataflow.definition().isChangeFeed()) {
+                current =
+                        current.plus(sizes.measureRelation(dataflow.definition().relationId()));
+            }
+        }
+        long memoryBytes = findLeastMemoryBytes(_ -> true);
+        var limit = new DefinitionSizes.Size(
+                memoryBytes / NODE_BYTES_PER_PLAN_NODE, memoryBytes / NODE_BYTES_PER_PLAN_BYTE);
+        current.plus(growth).checkLimit(limit, current, "the plans of all maintained indexes and change feeds");
+    }
+
+    /** Returns whether {@code change} only carries over definitions, which an earlier release may have accepted. */
+    private static boolean keepsDefinitions(CatalogChange change) {
+        return switch (change) {
+            case CatalogChange.Restore _, CatalogChange.Upgrade _ -> true;
+            case CatalogChange.Provisional provisional -> keepsDefinitions(provisional.change());
+            case CatalogChange.Batch batch -> batch.changes().stream().anyMatch(CatalogLimits::keepsDefinitions);
+            default -> false;
+        };
     }
 
     /** Must precede the replacement of the current catalog by {@code next}. */
@@ -90,22 +131,42 @@ final class CatalogLimits {
         for (int id : after.listChangedIds(before)) {
             Collections.addAll(ids, id, DataflowSpec.getRelationId(before, id), DataflowSpec.getRelationId(after, id));
         }
-        return measureRelations(after, ids).minus(measureRelations(before, ids));
+        Set<Integer> planIds = new TreeSet<>(ids);
+        after.listDerivedViews(ids).forEach(view -> planIds.add(view.id()));
+        return measureRelations(after, ids, planIds).minus(measureRelations(before, ids, planIds));
     }
 
-    private static Size measureRelations(Catalog catalog, Set<Integer> ids) {
-        return new Size(countEncodedBytes(catalog.retainRelations(ids)), countDataflows(catalog, ids.stream()));
+    private static Size measureRelations(Catalog catalog, Set<Integer> ids, Set<Integer> planIds) {
+        return new Size(
+                countEncodedBytes(catalog.retainRelations(ids)),
+                countDataflows(catalog, ids.stream()),
+                measurePlans(catalog, planIds.stream()));
     }
 
     private static Size measureCatalog(Catalog catalog) {
-        return new Size(countEncodedBytes(catalog), countDataflows(catalog));
+        return new Size(
+                countEncodedBytes(catalog),
+                countDataflows(catalog),
+                measurePlans(catalog, streamMaintainedIds(catalog)));
+    }
+
+    private static DefinitionSizes.Size measurePlans(Catalog catalog, Stream<Integer> relationIds) {
+        DefinitionSizes sizes = new DefinitionSizes(catalog);
+        return relationIds
+                .map(id -> sizes.measureRelation(id)
+                        .times(DataflowSpec.listRequiredIndexIds(catalog, id).size()))
+                .reduce(DefinitionSizes.Size.EMPTY, DefinitionSizes.Size::plus);
     }
 
     static long countDataflows(Catalog catalog) {
-        Stream<Integer> relationIds = Stream.concat(
-                catalog.views().stream().map(View::id),
-                catalog.indexes().stream().map(Index::relationId));
-        return countDataflows(catalog, relationIds.distinct());
+        return countDataflows(catalog, streamMaintainedIds(catalog));
+    }
+
+    private static Stream<Integer> streamMaintainedIds(Catalog catalog) {
+        return Stream.concat(
+                        catalog.views().stream().map(View::id),
+                        catalog.indexes().stream().map(Index::relationId))
+                .distinct();
     }
 
     private static long countEncodedBytes(Catalog catalog) {

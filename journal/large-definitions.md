@@ -1,0 +1,27 @@
+# Large definitions
+
+Found by the probes of [unmetered-calls.md](unmetered-calls.md): on three nodes of 1g, a view over 150,000 rows of `VALUES` made the controller change its
+leader, and ended nodes with an `OutOfMemoryError`.
+
+## Cause
+
+The only bound was the encoded size of the catalog, 4 MiB. But the controller plans each dataflow on its event loop, and every node keeps decoded copies of
+each dataflow's plan, in which the views and tables below it are inlined. The longest wait of a controller request, on a busy machine:
+
+| View | 30,000 | 100,000 | 150,000 |
+| --- | --- | --- | --- |
+| Rows of `VALUES` | 0.7 s | 1.25 s | Two nodes ended |
+| Nodes of an `OR` | 0.1 s | 0.24 s | 0.57 s |
+
+## Fix
+
+`DefinitionSizes` counts the nodes and the constants of a definition with its inputs. The analyzer refuses one above 100,000 nodes or 2 MiB, and a change of
+an input that takes a view above that. It is not the catalog's validation that refuses, so stored catalogs, upgrades and restores are unaffected.
+
+That alone was not enough: one accepted view of 19,000 rows and 20 views of one line over it ended two nodes. So `CatalogLimits` also bounds the sum over all
+dataflows, including change feeds, at about a quarter of what failed.
+
+Cost: such statements now fail with `54000`, and each schema change measures the changed relations and the views over them. A view just below the limit
+still delayed controller requests by 0.4 s, and by 1.35 s as the first statement of a new cluster.
+
+Tests: `DefinitionLimitsTest`, `LargeDefinitionIT`.
