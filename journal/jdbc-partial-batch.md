@@ -23,6 +23,11 @@ before. That makes a batch of one value atomic, and costs a batch of several val
 would have to outlast the Sync while the batch takes other locks, which is the deadlock above, and sorting by value would put children before
 parents. The driver does not record longer batches, so it cannot send them twice.
 
+An independent model tester of queries then found that a batch of 10 rows with generated keys left 9: pgjdbc sends a Sync for every statement
+whose result has no size bound. The driver now also tries the block for a short batch that requests generated keys, has `RETURNING` or is a
+query. Trying it for every batch was rejected, because the usual batch of several values would pay three round trips. A batch with a stream
+parameter remains open, and no fix was attempted: the first attempt would consume the stream, so the driver would have to buffer it.
+
 Stock pgjdbc has no fix on the server: its messages for a divided batch equal those for two batches, and the first must be answered as
 committed before the second arrives.
 
@@ -33,4 +38,5 @@ One more round trip per batch, during which its locks are held. The limits of a 
 ## Test
 
 `DriverSessionIT.failedAutoCommitBatchLeavesNoRow`, `failedPerKeyBatchLeavesNoPartOfAValue`, `perKeyBatchRunsEachStatementOnce`,
-`perKeyBatchMayHaveMoreValuesThanATransaction`, and the expected failure `stockDriverBatchLeavesNoRow`.
+`perKeyBatchMayHaveMoreValuesThanATransaction`, `failedPerKeyBatchThatReturnsRowsLeavesNoRow`, `perKeyBatchReturnsEachGeneratedKeyOnce`, and the
+expected failures `stockDriverBatchLeavesNoRow` and `failedPerKeyBatchWithStreamsLeavesNoRow`.

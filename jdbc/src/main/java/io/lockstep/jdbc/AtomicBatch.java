@@ -6,8 +6,11 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.NativeQuery;
 import org.postgresql.core.Parser;
+import org.postgresql.core.SqlCommand;
 import org.postgresql.core.SqlCommandType;
 
 /** Runs an auto-commit batch as one transaction. pgjdbc alone would commit a part of it with each Sync that it inserts. */
@@ -29,6 +32,18 @@ final class AtomicBatch {
 
     /** Returns whether {@code sql} only accesses rows. Other statements may end a transaction, or refuse to run in a block. */
     static boolean accepts(String sql) throws SQLException {
+        return parseCommands(sql).allMatch(command -> ROW_COMMANDS.contains(command.getType()));
+    }
+
+    /** pgjdbc divides a batch of any length if its statements return wide rows, or rows of unbounded size. */
+    static boolean mayReturnRows(String sql) throws SQLException {
+        return parseCommands(sql)
+                .anyMatch(command -> command.isReturningKeywordPresent()
+                        || command.getType() == SqlCommandType.SELECT
+                        || command.getType() == SqlCommandType.WITH);
+    }
+
+    private static Stream<SqlCommand> parseCommands(String sql) throws SQLException {
         return Parser.parseJdbcSql(
                         sql,
                         /* standardConformingStrings= */ true,
@@ -37,7 +52,7 @@ final class AtomicBatch {
                         /* isBatchedReWriteConfigured= */ false,
                         /* quoteReturningIdentifiers= */ false)
                 .stream()
-                .allMatch(query -> ROW_COMMANDS.contains(query.getCommand().getType()));
+                .map(NativeQuery::getCommand);
     }
 
     /** {@code connection} must be in auto-commit mode, and outside of a transaction. */

@@ -187,7 +187,7 @@ final class RoutingStatement extends AbstractInvocationHandler {
         if (!node.isPerKey()) {
             return AtomicBatch.execute(node.connection, current, call);
         }
-        if (recording.getBatchSize() > AtomicBatch.MAX_UNDIVIDED_SIZE && recording.isRepeatable()) {
+        if (recording.isRepeatable() && mayDivideBatch()) {
             Object updateCounts = AtomicBatch.tryExecuteUnderOneKey(node.connection, current, call);
             if (updateCounts != null) {
                 return updateCounts;
@@ -195,6 +195,18 @@ final class RoutingStatement extends AbstractInvocationHandler {
             switchTo(recording.createOn(node.connection));
         }
         return call.applyTo(current);
+    }
+
+    private boolean mayDivideBatch() throws SQLException {
+        if (recording.getBatchSize() > AtomicBatch.MAX_UNDIVIDED_SIZE || recording.requestsGeneratedKeys()) {
+            return true;
+        }
+        for (String sql : recording.listBatchSql()) {
+            if (AtomicBatch.mayReturnRows(sql)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Object execute(Invocation call) throws SQLException {

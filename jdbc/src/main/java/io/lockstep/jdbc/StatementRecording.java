@@ -85,6 +85,22 @@ final class StatementRecording {
                 && creation.arguments()[concurrencyIndex].equals(ResultSet.CONCUR_UPDATABLE);
     }
 
+    /** Returns whether the statement was prepared with a flag or with columns for generated keys. */
+    boolean requestsGeneratedKeys() {
+        return creation.getName().equals("prepareStatement")
+                && creation.arguments().length == 2
+                && !Integer.valueOf(Statement.NO_GENERATED_KEYS).equals(creation.arguments()[1]);
+    }
+
+    /** Returns the SQL of a prepared statement, or else of the recorded part of the batch. */
+    List<String> listBatchSql() {
+        return batchStatements.isEmpty()
+                ? List.of(getSql())
+                : batchStatements.stream()
+                        .map(call -> String.valueOf(call.arguments()[0]))
+                        .toList();
+    }
+
     /** Returns whether a statement created from this recording would behave as the original. */
     boolean isRepeatable() {
         return !hasUnrecordedBatch

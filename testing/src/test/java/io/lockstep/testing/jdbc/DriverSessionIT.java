@@ -9,6 +9,7 @@ import com.zaxxer.hikari.HikariDataSource;
 import io.lockstep.testing.KnownBug;
 import io.lockstep.testing.process.TestCluster;
 import io.lockstep.testing.session.SqlSession;
+import java.io.ByteArrayInputStream;
 import java.io.StringReader;
 import java.io.Writer;
 import java.sql.Connection;
@@ -175,6 +176,73 @@ class DriverSessionIT {
             if (valueCount > 1) {
                 knownBug.expectFailure("but was: \"127\"");
             }
+            assertThat(rowCount).isEqualTo("0");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, ''", "false, RETURNING note"})
+    void failedPerKeyBatchThatReturnsRowsLeavesNoRow(boolean requestsKeys, String suffix) throws Exception {
+        String table = "notes_" + ORDER_IDS.incrementAndGet();
+        cluster.execute("CREATE TABLE " + table + " (k int, i int CHECK (i < 10), note text, PRIMARY KEY (k, i))");
+        String sql = "INSERT INTO " + table + " VALUES (0, ?) " + suffix;
+        try (Connection connection = connect(cluster);
+                PreparedStatement insert = requestsKeys
+                        ? connection.prepareStatement(sql, Statement.RETURN_GENERATED_KEYS)
+                        : connection.prepareStatement(sql)) {
+            new SqlSession(connection).execute("SET lockstep.atomicity = 'per_key'");
+            for (int i = 1; i <= 10; i++) {
+                insert.setInt(1, i);
+                insert.addBatch();
+            }
+
+            assertThatThrownBy(insert::executeBatch).hasMessageContaining("violates check constraint");
+            assertThat(queryValue(connection, "SELECT count(*) FROM " + table + " WHERE k = 0"))
+                    .isEqualTo("0");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void perKeyBatchReturnsEachGeneratedKeyOnce(int valueCount) throws Exception {
+        String table = "notes_" + ORDER_IDS.incrementAndGet();
+        cluster.execute("CREATE TABLE " + table + " (k int, i int, note text, PRIMARY KEY (k, i))");
+        try (Connection connection = connect(cluster);
+                PreparedStatement insert = connection.prepareStatement(
+                        "INSERT INTO " + table + " VALUES (?, ?)", Statement.RETURN_GENERATED_KEYS)) {
+            new SqlSession(connection).execute("SET lockstep.atomicity = 'per_key'");
+            for (int i = 0; i < 5; i++) {
+                insert.setInt(1, i % valueCount);
+                insert.setInt(2, i);
+                insert.addBatch();
+            }
+
+            assertThat(insert.executeBatch()).hasSize(5).containsOnly(1);
+            try (ResultSet keys = insert.getGeneratedKeys()) {
+                for (int i = 0; i < 5; i++) {
+                    assertThat(keys.next()).isTrue();
+                    assertThat(keys.getInt("i")).isEqualTo(i);
+                }
+                assertThat(keys.next()).isFalse();
+            }
+        }
+    }
+
+    @Test
+    void failedPerKeyBatchWithStreamsLeavesNoRow() throws Exception {
+        cluster.execute("CREATE TABLE chunks (k int, i int CHECK (i < 300), data bytea, PRIMARY KEY (k, i))");
+        try (Connection connection = connect(cluster);
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO chunks VALUES (0, ?, ?)")) {
+            new SqlSession(connection).execute("SET lockstep.atomicity = 'per_key'");
+            for (int i = 1; i <= 300; i++) {
+                insert.setInt(1, i);
+                insert.setBinaryStream(2, new ByteArrayInputStream(new byte[3]), 3);
+                insert.addBatch();
+            }
+            assertThatThrownBy(insert::executeBatch).hasMessageContaining("violates check constraint");
+            String rowCount = queryValue(connection, "SELECT count(*) FROM chunks WHERE k = 0");
+
+            knownBug.expectFailure("but was: \"255\"");
             assertThat(rowCount).isEqualTo("0");
         }
     }
