@@ -42,7 +42,7 @@ final class GroupAgent {
     void applyPlacement() {
         ClusterMetadata metadata = view.metadata();
         if (!view.isConnected()) {
-            if (!metadata.isLive(nodeId) && downPassCount++ % HANDOVER_INTERVAL_PASSES == 0) {
+            if (isExcluded(metadata) && downPassCount++ % HANDOVER_INTERVAL_PASSES == 0) {
                 handOverShards(metadata);
             }
             return;
@@ -68,6 +68,16 @@ final class GroupAgent {
         }
     }
 
+    /** A node whose lease is suspended stops fetching metadata from its peers, so it may never see itself as down. */
+    private boolean isExcluded(ClusterMetadata metadata) {
+        ClusterNode node = metadata.nodes().get(nodeId);
+        return node == null || !node.isLive() || node.isLeaseSuspended();
+    }
+
+    private static boolean canLead(@Nullable ClusterNode node) {
+        return node != null && node.isUp() && !node.isLeaseSuspended();
+    }
+
     /** A node that is down only to the controller keeps its quorums, but no cut would cover its commits. */
     private void handOverShards(ClusterMetadata metadata) {
         for (GroupPlacement placement : metadata.shards()) {
@@ -76,8 +86,7 @@ final class GroupAgent {
                 continue;
             }
             for (int voterId : group.membership().voters()) {
-                ClusterNode voter = metadata.nodes().get(voterId);
-                if (voter != null && voter.isUp() && group.transferLeadership(voterId)) {
+                if (canLead(metadata.nodes().get(voterId)) && group.transferLeadership(voterId)) {
                     break;
                 }
             }
@@ -121,8 +130,8 @@ final class GroupAgent {
     }
 
     private boolean shouldTransfer(ClusterMetadata metadata, GroupPlacement placement) {
-        ClusterNode preferred = metadata.nodes().get(placement.preferredLeaderId());
-        return preferred != null && preferred.nodeId() != nodeId && preferred.isUp();
+        int preferredId = placement.preferredLeaderId();
+        return preferredId != nodeId && canLead(metadata.nodes().get(preferredId));
     }
 
     private static boolean hasReachedTarget(ReplicatedGroup group, GroupPlacement placement) {

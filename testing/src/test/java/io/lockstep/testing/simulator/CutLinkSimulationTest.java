@@ -89,6 +89,20 @@ class CutLinkSimulationTest extends ScriptedSimulationBase {
         assertThat(session.query("SELECT total FROM totals WHERE k = " + key)).isEqualTo("7");
     }
 
+    @Test
+    void viewsAdvanceIfASchemaChangeSuspendsTheLeaseOfThatLeader() {
+        ScriptedSession session = openSession(gatewayId);
+        session.execute("CREATE MATERIALIZED VIEW totals AS SELECT k, total FROM items");
+        simulation.network().partition(List.of(leaderId), List.of(0, 1, 2));
+        // It takes effect, but may time out.
+        session.query("CREATE TABLE unrelated (k int PRIMARY KEY)");
+        runForSeconds(15);
+        session = openSession(gatewayId);
+        session.execute("INSERT INTO items VALUES (" + key + ", 7)");
+
+        assertThat(session.query("SELECT total FROM totals WHERE k = " + key)).isEqualTo("7");
+    }
+
     private int incrementTotal(ScriptedSession session) {
         return session.queryInt("UPDATE items SET total = total + 1 WHERE k = " + key + " RETURNING total");
     }
