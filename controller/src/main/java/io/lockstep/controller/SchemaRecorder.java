@@ -9,6 +9,7 @@ import io.lockstep.controller.state.SchemaStore;
 import io.lockstep.controller.state.SequenceCheckpoint;
 import io.lockstep.controller.state.StoredSchema;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.sql.catalog.Catalog;
@@ -32,6 +33,10 @@ final class SchemaRecorder {
     private @Nullable ClusterMember member;
     private @Nullable CatalogExchange exchange;
     private @Nullable StoredSchema stored;
+
+    /** The first cut seen with the latest catalog version. Under load, replicas may never be at the latest cut. */
+    private @Nullable Cut catalogCut;
+
     private Map<Integer, Long> callCountsBySequenceId;
     private long storedCutNumber;
     private long writeStartNanos;
@@ -93,27 +98,49 @@ final class SchemaRecorder {
             return;
         }
         // The feed publishes a catalog before the first cut that has it.
-        long cutNumber = member.clusterView().latestCut().number();
+        Cut cut = member.clusterView().latestCut();
         Catalog catalog = exchange.getNewestCatalog();
         publishStoredVersion(member.clusterView(), catalog);
         if (isWriting) {
             return;
         }
+        if (catalogCut == null || catalogCut.catalogVersion() < cut.catalogVersion()) {
+            catalogCut = cut;
+        }
         Map<Integer, Long> callCounts = callCountsBySequenceId;
-        boolean isCaughtUp = member.isCaughtUp()
-                && catalog.version()
-                        == member.clusterView().metadata().catalog().version();
-        StoredSchema previous = stored;
-        if (previous != null
-                && previous.catalog().version() == catalog.version()
-                && previous.callCountsBySequenceId().equals(callCounts)
-                && (previous.checkedTablesById().isEmpty()
-                        || previous.advanceTo(previous.catalog(), callCounts, isCaughtUp)
-                                .equals(previous))) {
+        boolean mayHaveRows = member.isCaughtUp() && catalogCut.catalogVersion() == catalog.version();
+        if (isUnchanged(catalog, callCounts, mayHaveRows)) {
             return;
         }
         isWriting = true;
         writeStartNanos = loop.nowNanos();
+        if (mayHaveRows) {
+            // A node stays caught up while one of its replicas has no link to its leader.
+            member.checkApplied(catalogCut, hasRows -> writeSchema(catalog, callCounts, hasRows, cut.number()));
+        } else {
+            writeSchema(catalog, callCounts, /* isCaughtUp= */ false, cut.number());
+        }
+    }
+
+    private boolean isUnchanged(Catalog catalog, Map<Integer, Long> callCounts, boolean isCaughtUp) {
+        return stored != null
+                && stored.catalog().version() == catalog.version()
+                && stored.callCountsBySequenceId().equals(callCounts)
+                && (stored.checkedTablesById().isEmpty()
+                        || stored.advanceTo(stored.catalog(), callCounts, isCaughtUp)
+                                .equals(stored));
+    }
+
+    private void writeSchema(Catalog catalog, Map<Integer, Long> callCounts, boolean isCaughtUp, long cutNumber) {
+        if (isUnchanged(catalog, callCounts, isCaughtUp)) {
+            isWriting = false;
+            // A change that arrived during the check must not wait for the next tick.
+            if (!isStored(requireNonNull(exchange).getNewestCatalog())) {
+                saveSchema();
+            }
+            return;
+        }
+        StoredSchema previous = stored;
         loop.runBlocking(
                 () -> {
                     StoredSchema next = previous == null

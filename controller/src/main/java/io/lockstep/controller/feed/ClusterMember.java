@@ -6,6 +6,7 @@ import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.MutableClusterView;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ReplicaProgress;
@@ -121,6 +122,11 @@ public final class ClusterMember {
         return current != null
                 && current.view().isStatusConfirmed(endpoint.loop().nowNanos())
                 && current.reporter().isCaughtUp();
+    }
+
+    /** Passes whether all shard replicas of this node have applied {@code cut}. The call and {@code onResult} run on lane 0. */
+    public void checkApplied(Cut cut, Consumer<Boolean> onResult) {
+        getSession().reporter().checkApplied(cut, onResult);
     }
 
     private Session getSession() {

@@ -102,6 +102,11 @@ final class GroupReporter {
         loop.execute(() -> groups.confirmCommits(onConfirmed));
     }
 
+    /** Passes whether all shard replicas of this host have applied {@code cut}, on the host's lane. Thread-safe. */
+    void checkApplied(Cut cut, Consumer<Boolean> onResult) {
+        loop.execute(() -> onResult.accept(groups.hasApplied(cut)));
+    }
+
     /** Returns a recent cut that all shard replicas of this host have applied. Thread-safe. */
     long getAppliedCutNumber() {
         return appliedCutNumber;

@@ -67,6 +67,23 @@ final class NodeReporter implements StatusReporter {
         }
     }
 
+    void checkApplied(Cut cut, Consumer<Boolean> onResult) {
+        if (groupReporters.isEmpty()) {
+            onResult.accept(true);
+        }
+        List<Boolean> resultsByLane = new ArrayList<>();
+        for (GroupReporter reporter : groupReporters) {
+            reporter.checkApplied(
+                    cut,
+                    hasApplied -> loop.execute(() -> {
+                        resultsByLane.add(hasApplied);
+                        if (resultsByLane.size() == groupReporters.size()) {
+                            onResult.accept(!resultsByLane.contains(false));
+                        }
+                    }));
+        }
+    }
+
     @Override
     public void addProgressSource(Supplier<List<ReplicaProgress>> source) {
         progressSources.add(source);

@@ -135,6 +135,28 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
         assertThat(session.execute("SELECT indexname FROM pg_indexes")).isEqualTo("lines_pkey");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void constraintStaysOnlyIfTheReplicasOfALiveSurvivorHaveItsDeletions(boolean isLinkCut) {
+        startCluster(6, DEFAULT_SETTINGS, id -> id < 3 ? List.of(Role.CONTROLLER) : DATA_ROLES);
+        ScriptedSession session = openSession(5);
+        session.execute("CREATE TABLE orders (id int PRIMARY KEY, amount int)");
+        runForSeconds(10);
+        int key = session.findKeyOfShard(
+                session.queryInt("SELECT min(shard_id) FROM lockstep.shards WHERE leader_node_id = 4"));
+        session.execute("INSERT INTO orders VALUES (" + key + ", -5)");
+        runForSeconds(2);
+        if (isLinkCut) {
+            simulation.network().partition(List.of(DATA_NODE_ID), List.of(4));
+        }
+        session.execute("DELETE FROM orders WHERE id = " + key, "ALTER TABLE orders ADD CHECK (amount > 0)");
+        runForSeconds(1);
+        session = forceRecovery(List.of(0, 1, 4, 5));
+
+        assertThat(session.queryInt("SELECT count(*) FROM orders")).isEqualTo(isLinkCut ? 1 : 0);
+        assertThat(countChecks(session)).isEqualTo(isLinkCut ? 0 : 1);
+    }
+
     @Test
     void constraintWhoseTransactionTheSurvivingShardsMissedIsRemoved() {
         startCluster(5, DEFAULT_SETTINGS, id -> switch (id) {
@@ -291,7 +313,11 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
     }
 
     private ScriptedSession forceRecovery() {
-        cluster.stopAndLoseNodes(List.of(0, 1));
+        return forceRecovery(List.of(0, 1));
+    }
+
+    private ScriptedSession forceRecovery(List<Integer> lostNodeIds) {
+        cluster.stopAndLoseNodes(lostNodeIds);
         simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
         cluster.startNodesAndWait();
         runForSeconds(10);
