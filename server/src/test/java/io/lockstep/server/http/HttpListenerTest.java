@@ -62,6 +62,19 @@ class HttpListenerTest {
     }
 
     @Test
+    void answersAClientThatHasClosedItsOutput() throws IOException {
+        Socket client = sendText("GET /slow HTTP/1.1\r\n\r\n");
+        client.shutdownOutput();
+        slowRequestStart.join();
+        Socket clientWithoutRequest = sendText("");
+        clientWithoutRequest.shutdownOutput();
+
+        assertThat(readResponse(clientWithoutRequest)).isEmpty();
+        slowResponse.complete(Response.ofText(200, "done"));
+        assertThat(readResponse(client)).endsWith("done");
+    }
+
+    @Test
     void headRequestGetsNoBody() throws IOException {
         assertThat(readResponse(sendText("HEAD /live HTTP/1.1\r\n\r\n")))
                 .startsWith("HTTP/1.1 200")
