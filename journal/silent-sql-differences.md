@@ -10,7 +10,7 @@ which failed before its fix; `edge-cases.sql` compares neighbouring cases with a
 | Two equal volatile items, one a sort key | The second was postponed | It reads the key, as in PostgreSQL | |
 | A scalar subquery in an untaken branch of a keyed read | The shard computes all scans of the request | The gateway computes an output that can fail | |
 | A failing filter in such a subquery | The same | After the error, a second keyed read leaves the fallible steps to the gateway | |
-| A subquery or `nextval` in an untaken branch of `UPDATE` or `DELETE` | The gateway computed it before the shard read the row | The gateway locks and reads the row, and evaluates the whole `CASE` or `COALESCE` | 2 |
+| A subquery or `nextval` in an untaken branch of `UPDATE` or `DELETE` of one row | The gateway computed it before the shard read the row | The gateway locks and reads the row, and evaluates the whole `CASE` or `COALESCE` | 2 |
 | `'294277-01-01 00:30+01'` | The range check preceded the offset | It checks the instant | |
 | `current_setting` or `clock_timestamp` before a function that waits | The statement starts again after the wait, and replayed only the calls with side effects | `SessionReads` replays these reads too, and the time zone | |
 | `pg_matviews.definition` after a rename | It showed the stored text | `ViewText` binds the text to find the relation names | |
@@ -30,4 +30,5 @@ transferred every row under the key.
 
 - `ON CONFLICT` and `RETURNING` evaluate `nextval` and subqueries in untaken branches, because only the shard sees the row that selects the
   branch. So does an `UPDATE` of the primary key: the plan that reads rows first gave `25000` for a move to another shard key value.
+- So does an `UPDATE` or `DELETE` that does not name the whole primary key. [That part of the fix was undone](branch-made-bulk-write.md).
 - A cascade may remove the child of a `NO ACTION` key. PostgreSQL's error depends on the order of its triggers, and no orphan remains here.

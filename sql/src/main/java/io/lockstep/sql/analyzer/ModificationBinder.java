@@ -105,14 +105,31 @@ final class ModificationBinder {
 
     /**
      * An earlier version's {@link RowRecheck} skips a changed row silently, and a plan that finds its rows one by one cannot move
-     * them to another shard key value.
+     * them to another shard key value. For many rows, it would also become a bulk write, which commits in parts.
      */
     private boolean selectsBranchesOnGateway() {
         return analysis.getCatalog().featureVersion() >= FeatureVersion.CONCURRENT_UPDATE_ERROR
+                && table.primaryKey().stream().allMatch(this::isFixedByFilter)
                 && assignments.stream()
                         .noneMatch(assignment -> table.primaryKey().contains(assignment.column()))
                 && Stream.concat(Stream.of(where), assignments.stream().map(WritePlan.Assignment::value))
                         .anyMatch(ParameterHoister::hasGatewayBranch);
+    }
+
+    /** Returns whether a conjunct of WHERE equates {@code column} with one value for all rows. */
+    private boolean isFixedByFilter(int column) {
+        return Expressions.splitConjuncts(where).stream()
+                .anyMatch(conjunct -> conjunct instanceof Expression.Comparison comparison
+                        && comparison.operator() == ComparisonOperator.EQUAL
+                        && (fixesColumn(column, comparison.left(), comparison.right())
+                                || fixesColumn(column, comparison.right(), comparison.left())));
+    }
+
+    private static boolean fixesColumn(int column, Expression operand, Expression value) {
+        return operand instanceof Expression.Column reference
+                && reference.index() == column
+                && Expressions.getReferencedColumns(value).isEmpty()
+                && !Expressions.isVolatile(value);
     }
 
     private Command.Write planPerShardKey(ShardKeyFilter filter) {
