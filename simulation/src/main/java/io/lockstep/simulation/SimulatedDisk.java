@@ -22,6 +22,7 @@ public final class SimulatedDisk implements Disk {
     private final RandomGenerator random;
     private final NavigableMap<String, FileContent> files = new TreeMap<>();
     private long usableBytes = 1L << 40;
+    private List<String> unwritablePaths = List.of();
     private boolean full;
     private boolean failNextSync;
     private boolean interruptAtSync;
@@ -59,6 +60,9 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void rename(String source, String target) throws IOException {
+        if (unwritablePaths.contains(target)) {
+            throw new InjectedIoException("cannot create " + target);
+        }
         FileContent content = files.remove(source);
         if (content == null) {
             throw new NoSuchFileException(source);
@@ -79,6 +83,11 @@ public final class SimulatedDisk implements Disk {
     /** Sets the free space that the disk reports, which writes do not change. */
     public void setUsableBytes(long byteCount) {
         usableBytes = byteCount;
+    }
+
+    /** Makes each replacement of a file in {@code paths} fail. */
+    public void setUnwritablePaths(List<String> paths) {
+        unwritablePaths = paths;
     }
 
     public long usedBytes() {

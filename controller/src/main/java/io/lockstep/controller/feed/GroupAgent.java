@@ -20,11 +20,16 @@ final class GroupAgent {
     /** Two nodes whose outdated metadata each shows only itself as down must not exchange their shards constantly. */
     private static final int HANDOVER_INTERVAL_PASSES = 25;
 
+    /** As long as DDL waits for a node to store the catalog. */
+    private static final int CATALOG_TIMEOUT_PASSES = 10;
+
     private final TransferPacer transferPacer = new TransferPacer();
     private final int nodeId;
     private final ReplicationHost replication;
     private final ClusterView view;
     private long downPassCount;
+    private long awaitedCatalogVersion;
+    private long catalogWaitPassCount;
 
     GroupAgent(int nodeId, ReplicationHost replication, ClusterView view) {
         this.nodeId = nodeId;
@@ -47,6 +52,9 @@ final class GroupAgent {
             }
             return;
         }
+        if (hasCatalogWaitTimedOut()) {
+            handOverShards(metadata);
+        }
         int maxTransferCount = transferPacer.startPass(view.latestCut(), metadata.isResponsive(nodeId));
         int transferCount = 0;
         for (GroupPlacement placement : metadata.listGroups()) {
@@ -68,6 +76,15 @@ final class GroupAgent {
         }
     }
 
+    /** Runs once per pass. A leader holds every write whose catalog its node has not stored, so its log shows no failure. */
+    private boolean hasCatalogWaitTimedOut() {
+        if (view.storedCatalogVersion().requireVersion(awaitedCatalogVersion)) {
+            awaitedCatalogVersion = view.storedCatalogVersion().getRequiredVersion();
+            catalogWaitPassCount = 0;
+        }
+        return ++catalogWaitPassCount > CATALOG_TIMEOUT_PASSES;
+    }
+
     /** A node whose lease is suspended stops fetching metadata from its peers, so it may never see itself as down. */
     private boolean isExcluded(ClusterMetadata metadata) {
         ClusterNode node = metadata.nodes().get(nodeId);
@@ -86,7 +103,7 @@ final class GroupAgent {
                 continue;
             }
             for (int voterId : group.membership().voters()) {
-                if (canLead(metadata.nodes().get(voterId)) && group.transferLeadership(voterId)) {
+                if (voterId != nodeId && canLead(metadata.nodes().get(voterId)) && group.transferLeadership(voterId)) {
                     break;
                 }
             }

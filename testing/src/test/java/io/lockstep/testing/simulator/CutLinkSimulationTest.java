@@ -103,6 +103,21 @@ class CutLinkSimulationTest extends ScriptedSimulationBase {
         assertThat(session.query("SELECT total FROM totals WHERE k = " + key)).isEqualTo("7");
     }
 
+    @Test
+    void leaderThatCannotStoreTheSchemaHandsOverItsShards() {
+        ScriptedSession session = openSession(gatewayId);
+        session.execute("INSERT INTO items VALUES (" + key + ")");
+        simulation.node(leaderId).disk().setUnwritablePaths(List.of("cluster/schema", "cluster/schema-changes"));
+        session.execute("CREATE TABLE unrelated (k int PRIMARY KEY)");
+
+        for (int total = 1; total <= 30; total++) {
+            assertThat(incrementTotal(session)).isEqualTo(total);
+            runForSeconds(1);
+            assertThat(session.queryInt("SELECT leader_node_id FROM lockstep.shards WHERE shard_id = 0"))
+                    .isNotEqualTo(leaderId);
+        }
+    }
+
     private int incrementTotal(ScriptedSession session) {
         return session.queryInt("UPDATE items SET total = total + 1 WHERE k = " + key + " RETURNING total");
     }
