@@ -26,3 +26,16 @@ meter. Patterns with over 10 levels of parentheses, or with tokens that the tran
 
 `ExpressionSemanticsIT.dividesMatchesAmongGroupsLikePostgres` compares 10,000 random extractions. With one more level of groups, 29 of 10,000
 differed, all because one side refused the pattern as too complex, and the run took 205 s.
+
+## Regression: a bounded repetition inside a loop
+
+An independent tester of queries found that `regexp_match('aa !!', '((a..|\w){0,2}\W)*')` failed with `XX000`, and that one such row blocked a
+view. The backward pass over the remaining iterations of `{0,2}` stopped only at the state after the current iteration. It also followed the
+edge for zero iterations, left the part, and returned through the enclosing loop, so it reported lengths that the remaining iterations cannot
+match. The pass now stops at the entry of the part too.
+
+Reading the code showed a second cause of internal errors: RE2 and the translation end a bracket expression such as `[!-[:alpha:])]`, which
+PostgreSQL refuses, at different positions. Now RE2's division is kept if the tokens have unbalanced parentheses or another number of groups,
+or if the automaton rejects the whole match. The last check costs one more forward pass, which was not measured.
+
+`RegexGroupsTest` failed for both causes before the fix. `expressions.txt` compares the reported pattern and its variants with PostgreSQL.

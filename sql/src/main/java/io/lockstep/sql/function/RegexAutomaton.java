@@ -50,16 +50,25 @@ final class RegexAutomaton {
 
     /** Returns the lengths of the prefixes of {@code text[start, end)} that lead from state {@code entry} to state {@code exit}. */
     BitSet findPrefixLengths(int entry, int exit, String text, int start, int end) {
-        return scanText(forwardEdges, entry, exit, text, start, end);
+        return scanText(forwardEdges, entry, exit, exit, text, start, end);
     }
 
-    /** Like {@link #findPrefixLengths}, for suffixes. */
-    BitSet findSuffixLengths(int entry, int exit, String text, int start, int end) {
-        return scanText(backwardEdges, exit, entry, text, end, start);
+    /**
+     * Like {@link #findPrefixLengths}, for suffixes that lead from state {@code source}, which lies between {@code entry} and {@code exit},
+     * to {@code exit}. The scan stops at {@code entry}, since a path that bypasses {@code source} could return through an enclosing loop.
+     */
+    BitSet findSuffixLengths(int entry, int source, int exit, String text, int start, int end) {
+        return scanText(backwardEdges, exit, source, entry, text, end, start);
     }
 
     private static BitSet scanText(
-            List<List<Edge>> edges, int firstState, int lastState, String text, int origin, int limit) {
+            List<List<Edge>> edges,
+            int firstState,
+            int lastState,
+            int boundaryState,
+            String text,
+            int origin,
+            int limit) {
         BitSet lengths = new BitSet();
         BitSet visitedStates = new BitSet();
         Deque<Integer> pendingStates = new ArrayDeque<>(List.of(firstState));
@@ -73,7 +82,7 @@ final class RegexAutomaton {
                 int state = pendingStates.pop();
                 if (state == lastState) {
                     lengths.set(Math.abs(position - origin));
-                } else if (!visitedStates.get(state)) {
+                } else if (state != boundaryState && !visitedStates.get(state)) {
                     visitedStates.set(state);
                     for (Edge edge : edges.get(state)) {
                         if (edge.characters() != null) {

@@ -42,7 +42,7 @@ final class RegexGroups {
 
     /** Returns null if the pattern of {@code tokens} has only one sequence of quantified characters, for which RE2 gives the same. */
     static @Nullable RegexGroups tryCreate(List<String> tokens, int groupCount) {
-        Group syntax = groupCount == 0 ? null : RegexSyntax.tryParse(tokens);
+        Group syntax = groupCount == 0 ? null : RegexSyntax.tryParse(tokens, groupCount);
         return syntax != null && hasChoice(syntax) ? new RegexGroups(syntax, groupCount) : null;
     }
 
@@ -56,8 +56,14 @@ final class RegexGroups {
         };
     }
 
-    /** Returns the start and the end of the match {@code text[start, end)} and of each group, or -1 for a group without a match. */
-    int[] findBounds(String text, int start, int end) {
+    /**
+     * Returns the start and the end of the match {@code text[start, end)} and of each group, or -1 for a group without a match. Returns
+     * null if the automaton rejects that range, because RE2 has read the pattern differently.
+     */
+    int @Nullable [] findBounds(String text, int start, int end) {
+        if (!matchesPart(root, text, start, end)) {
+            return null;
+        }
         int[] bounds = new int[2 * (groupCount + 1)];
         Arrays.fill(bounds, -1);
         bounds[0] = start;
@@ -131,8 +137,8 @@ final class RegexGroups {
         return new Part(parts.getFirst().entry(), exit, (text, start, end, bounds) -> {
             int position = start;
             for (int i = 0; i < parts.size() - 1; i++) {
-                BitSet restLengths =
-                        automaton.findSuffixLengths(parts.get(i + 1).entry(), exit, text, position, end);
+                int restEntry = parts.get(i + 1).entry();
+                BitSet restLengths = automaton.findSuffixLengths(restEntry, restEntry, exit, text, position, end);
                 int partEnd = findLongestEnd(parts.get(i), restLengths, text, position, end);
                 parts.get(i).split(text, position, partEnd, bounds);
                 position = partEnd;
@@ -199,7 +205,7 @@ final class RegexGroups {
                 int index = isUnbounded ? 0 : count;
                 if (index == count) {
                     restLengths = automaton.findSuffixLengths(
-                            isUnbounded ? entry : junctions.get(index), exit, text, position, end);
+                            entry, isUnbounded ? entry : junctions.get(index), exit, text, position, end);
                 }
                 int iterationEnd = findLongestEnd(iterations.get(index), restLengths, text, position, end);
                 if (iterationEnd == end) {
@@ -225,7 +231,7 @@ final class RegexGroups {
         while (length >= 0 && !restLengths.get(end - start - length)) {
             length = lengths.previousSetBit(length - 1);
         }
-        checkState(length >= 0, "RE2 has matched the range [%s, %s), which the automaton does not", start, end);
+        checkState(length >= 0, "the automaton has matched the range [%s, %s), but its parts do not", start, end);
         return start + length;
     }
 }

@@ -2,6 +2,7 @@ package io.lockstep.sql.function;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -36,19 +37,25 @@ final class RegexSyntax {
     }
 
     /** Returns null where the tokens are not those that RE2 reads, as in named groups and octal escapes, and beyond {@link #MAX_DEPTH}. */
-    static @Nullable Group tryParse(List<String> tokens) {
+    static @Nullable Group tryParse(List<String> tokens, int expectedGroupCount) {
         int depth = 0;
         String previous = "(";
         for (String token : tokens) {
             depth += isOpening(token) ? 1 : token.equals(")") ? -1 : 0;
             boolean lacksOperand = isOpening(previous) || previous.equals("|") || isQuantifier(previous);
             boolean isMalformedBound = token.length() > 1 && token.startsWith("{") && !isQuantifier(token);
-            if (depth > MAX_DEPTH || isMalformedBound || token.equals("\\0") || (isQuantifier(token) && lacksOperand)) {
+            if (depth < 0
+                    || depth > MAX_DEPTH
+                    || isMalformedBound
+                    || token.equals("\\0")
+                    || (isQuantifier(token) && lacksOperand)) {
                 return null;
             }
             previous = token;
         }
-        return new RegexSyntax(tokens).parseGroup(0);
+        return depth == 0 && Collections.frequency(tokens, "(") == expectedGroupCount
+                ? new RegexSyntax(tokens).parseGroup(0)
+                : null;
     }
 
     private static boolean isOpening(String token) {

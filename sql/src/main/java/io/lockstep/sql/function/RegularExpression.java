@@ -114,8 +114,9 @@ final class RegularExpression {
 
     /** Returns the start and the end of the current match of {@code matcher} in {@code text}, and of each group, or -1. */
     int[] findGroupBounds(Matcher matcher, String text) {
-        if (groups != null) {
-            return groups.findBounds(text, matcher.start(), matcher.end());
+        int[] bounds = groups == null ? null : groups.findBounds(text, matcher.start(), matcher.end());
+        if (bounds != null) {
+            return bounds;
         }
         return IntStream.rangeClosed(0, matcher.groupCount())
                 .flatMap(group -> IntStream.of(matcher.start(group), matcher.end(group)))
