@@ -12,13 +12,15 @@ the two goes first. That fix sent the DDL first whenever data may have moved, as
 
 ## Fix
 
-The rows go first again if the DDL drops or truncates a table or column that one of the transaction's writes has read.
+The first attempt sent the rows first again whenever the DDL dropped or truncated something that a write had read. The same tester then lost 2,620 of 3,000
+moved rows by also dropping a helper table, and lost the prices again by relaxing a constraint. In these transactions neither order is safe: each discards
+the original of one copy while the other part can still fail. So their commit is now refused with `25001`, before anything has committed.
 
-## What remains
+## Cost
 
-If the transaction also really moves rows into a new table, or its rows need the DDL, neither order is safe: each discards the original of one copy while the
-other part can still fail. Refusing that commit was rejected, because a move is only suspected, and the migration above would be refused too.
+A move is only suspected, so the migration above is refused too, although it would be safe with the rows first. It needs a `COMMIT` before its drop.
+Under feature version 1, a transaction with one shard key value is not refused, and commits its rows first unless they need the DDL.
 
 ## Test
 
-In `MovedRowsSimulationTest`, `crashDuringCommitKeepsTheDroppedSourceOfACopy`. `crashDuringCommitKeepsRowsThatMovedBesideADroppedSource` is expected to fail.
+In `MovedRowsSimulationTest`, `commitWithoutASafeOrderIsRefusedUntilItIsDivided` and `crashDuringCommitKeepsTheDroppedSourceOfACopy`.

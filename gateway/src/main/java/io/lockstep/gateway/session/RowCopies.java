@@ -6,16 +6,20 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** The originals of the data that some writes have copied. If a rollback discards the copies, their removal must not commit alone. */
 final class RowCopies {
     private final Map<Integer, BitSet> columnsByTableId = new HashMap<>();
+    private final Set<Integer> storageIds = new HashSet<>();
     private boolean hasInsertedRows;
 
     /** {@code isCopyColumn} selects the assigned columns whose new values a rollback discards. */
     void addWrite(WriteFootprint write, Predicate<Integer> isCopyColumn) {
         hasInsertedRows |= write.insertsRows();
+        storageIds.addAll(write.storageIds());
         write.copiedColumns().forEach(this::addColumns);
         for (int index = 0; index < write.assignedColumns().size(); index++) {
             if (isCopyColumn.test(write.assignedColumns().get(index))) {
@@ -49,6 +53,7 @@ final class RowCopies {
             BitSet copiedColumns = columnsByTableId.get(original.id());
             Table changed = after.findTable(original.id());
             return copiedColumns != null
+                    && storageIds.contains(original.storageId())
                     && (changed == null
                             || changed.storageId() != original.storageId()
                             || copiedColumns.stream()
@@ -59,6 +64,7 @@ final class RowCopies {
 
     void clear() {
         columnsByTableId.clear();
+        storageIds.clear();
         hasInsertedRows = false;
     }
 }

@@ -195,6 +195,7 @@ public final class SchemaTransaction implements SchemaParticipant {
         }
         boolean precedesRows = !provisionalChanges.isActive() && pending.precedesRowChanges();
         return publishRemainingChanges(pending).thenCompose(_ -> {
+            checkCommitOrderExists();
             // Otherwise the rows go first, so that a node failure discards old rows only if their replacements have
             // committed. The originals of moved rows remain until then, but a reversal would discard their copies.
             commitsBeforeRows = rows.hasWrites()
@@ -205,6 +206,20 @@ public final class SchemaTransaction implements SchemaParticipant {
                             || !provisionalChanges.dependsOnRows());
             return commitsBeforeRows ? pinUsedTables() : LoopFuture.DONE;
         });
+    }
+
+    /** Refuses a commit in parts that a node failure could leave with neither a copy nor its original, whichever part goes first. */
+    private void checkCommitOrderExists() {
+        RowParticipant rows = session.coordinator().rows();
+        if (rows.hasWrites()
+                && rows.getLockedKeys().size() > 1
+                && (hasMovedData() || provisionalChanges.hasDependentWrites())
+                && provisionalChanges.discardsCopiedData()) {
+            throw new SqlException(
+                            SqlState.ACTIVE_SQL_TRANSACTION,
+                            "the writes of several shard key values depend on a schema change, which also drops or truncates data that they have copied")
+                    .withHint("Run COMMIT before the DROP or TRUNCATE of that data.");
+        }
     }
 
     @Override

@@ -113,6 +113,10 @@ public final class Transaction implements TransactionContext {
         if (!write.copiesWithinRow()) {
             copies.addWrite(write, _ -> false);
         }
+        if (!session.coordinator().rows().hasWrites()) {
+            // The earlier copies have committed.
+            allCopies.clear();
+        }
         allCopies.addWrite(write, _ -> true);
     }
 

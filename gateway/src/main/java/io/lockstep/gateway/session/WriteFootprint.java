@@ -16,11 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The data that a write may copy, and the data that it deletes or overwrites.
  *
  * @param copiedColumns the ordinals of the columns that it scans, by table id, also through views
+ * @param storageIds the storage of those tables and of the target, which a TRUNCATE replaces
  * @param copiesWithinRow whether it is an UPDATE that reads nothing but its target rows
  * @param assignmentInputs for each of {@code assignedColumns}, the columns of the target row that its new value reads
  * @param deletedTableIds the target of a DELETE, and the tables to which that may cascade
@@ -29,6 +32,7 @@ public record WriteFootprint(
         int tableId,
         boolean insertsRows,
         Map<Integer, BitSet> copiedColumns,
+        Set<Integer> storageIds,
         boolean copiesWithinRow,
         List<Integer> assignedColumns,
         List<BitSet> assignmentInputs,
@@ -40,7 +44,7 @@ public record WriteFootprint(
             List<Integer> relatedIds = ShardPlan.listRelatedTables(catalog, tableId).stream()
                     .map(Table::id)
                     .toList();
-            return new WriteFootprint(tableId, false, Map.of(), false, List.of(), List.of(), relatedIds);
+            return new WriteFootprint(tableId, false, Map.of(), Set.of(), false, List.of(), List.of(), relatedIds);
         }
         Plan reads = new Plan.Project(
                 Objects.requireNonNullElse(write.source(), Plans.SINGLE_ROW), write.computedParameters());
@@ -52,6 +56,9 @@ public record WriteFootprint(
                 tableId,
                 isInsert,
                 copiedColumns,
+                Stream.concat(Stream.of(tableId), copiedColumns.keySet().stream())
+                        .map(id -> catalog.getTable(id).storageId())
+                        .collect(Collectors.toSet()),
                 !isInsert
                         && Plans.getScans(reads).size() <= 1
                         && !Plans.containsExpression(reads, Expression.Subquery.class::isInstance),

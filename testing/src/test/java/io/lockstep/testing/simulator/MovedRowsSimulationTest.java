@@ -138,11 +138,8 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "ALTER TABLE prices ADD cents int; UPDATE prices SET cents = 100 * price, version = 2 WHERE version = 1;"
-                        + " ALTER TABLE prices DROP price",
-                "CREATE TABLE copies (id int PRIMARY KEY, price int);"
-                        + " INSERT INTO copies SELECT id, price FROM prices WHERE id NOT IN (SELECT id FROM archive);"
-                        + " DELETE FROM archive; DROP TABLE prices"
+                "ALTER TABLE prices ADD cents int; UPDATE prices SET cents = 100 * price; ALTER TABLE prices DROP price",
+                "CREATE TABLE copies (id int PRIMARY KEY, price int); INSERT INTO copies SELECT id, price FROM prices; DROP TABLE prices"
             })
     void crashDuringCommitKeepsTheDroppedSourceOfACopy(String migration) {
         ScriptedSession reader = startPriceMigration(migration);
@@ -152,18 +149,39 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
         assertThat(reader.query("SELECT sum(price) FROM prices")).isEqualTo("2000");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE prices ADD cents int; UPDATE prices SET cents = price, version = 2 WHERE version = 1           | ALTER TABLE prices DROP price
+            ALTER TABLE archive ALTER n DROP NOT NULL; INSERT INTO archive SELECT id, nullif(price, 0) FROM prices     | DROP TABLE prices
+            TRUNCATE archive; INSERT INTO archive SELECT id, n FROM stock JOIN prices USING (id); DELETE FROM stock WHERE id IN (1, 2) | DROP TABLE prices
+            """)
+    void commitWithoutASafeOrderIsRefusedUntilItIsDivided(String copy, String drop) {
+        startPriceMigration(copy + "; " + drop);
+
+        assertThat(session.query("COMMIT")).isEqualTo("ERROR 25001");
+
+        assertThat(session.execute("SELECT sum(price), sum(version) FROM prices")).isEqualTo("2000,2000");
+        assertThat(session.execute("SELECT count(*) FROM stock")).isEqualTo("5000");
+        assertThat(session.execute("TABLE archive")).isEqualTo("0,0");
+        session.execute("BEGIN; " + copy + "; COMMIT", drop);
+    }
+
     @Test
-    void crashDuringCommitKeepsRowsThatMovedBesideADroppedSource() {
-        ScriptedSession reader = startPriceMigration("CREATE TABLE copies (id int PRIMARY KEY, n int);"
-                + " INSERT INTO copies SELECT -id, price FROM prices; INSERT INTO copies SELECT id, n FROM stock WHERE id IN (1, 2, 3);"
-                + " DELETE FROM stock WHERE id IN (1, 2, 3); DROP TABLE prices");
+    void readingARefilledTableDoesNotPreventAMove() {
+        session.execute("BEGIN; TRUNCATE archive; INSERT INTO archive SELECT id, n FROM stock WHERE id <= 3;"
+                + " UPDATE archive SET n = n + 1; DELETE FROM stock WHERE id <= 3; COMMIT");
 
-        crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id IN (1, 2, 3)") < 3);
+        assertThat(session.execute("SELECT sum(n) FROM archive")).isEqualTo("6");
+    }
 
-        assertThat(reader.query("SELECT sum(price) FROM prices")).isEqualTo("2000");
-        int rowCount = reader.queryInt("SELECT count(*) FROM stock WHERE id IN (1, 2, 3)");
-        knownBug.expectFailure("rows that the reverted table held");
-        assertThat(rowCount).as("rows that the reverted table held").isEqualTo(3);
+    @Test
+    void rollbackKeepsATotalThatTheClientComputedBeforeABulkDeletion() {
+        session.execute("BEGIN; UPDATE archive SET n = 5000 WHERE id = 0; DELETE FROM stock", "ROLLBACK");
+
+        String total = session.execute("SELECT (SELECT count(*) FROM stock) + n FROM archive");
+
+        knownBug.expectFailure("but was: \"0\"");
+        assertThat(total).isEqualTo("5000");
     }
 
     /** Returns a second session. The block's first row, which is among the first to commit, is that of id 0 in stock. */
