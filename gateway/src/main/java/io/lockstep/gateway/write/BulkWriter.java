@@ -1,8 +1,5 @@
 package io.lockstep.gateway.write;
 
-import io.lockstep.pgwire.SessionMemory;
-import java.util.Objects;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -31,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Commits a stream of rows in batches per shard. Shards are written concurrently, but each gets its batches one at a
- * time, so the rows of one key are applied in order. They share a batch as {@link HeldRows}, or after a {@link RowSorter}.
+ * time, so the rows of one key are applied in order. They share a batch if they are {@link HeldRows} or consecutive.
  */
 final class BulkWriter {
 
@@ -53,7 +50,6 @@ final class BulkWriter {
     private final long maxRunBytes;
     private final long maxPendingBytes;
     private @Nullable HeldRows heldRows;
-    private @Nullable RowSorter sorter;
     private ShardPlan plan;
     private long committedRowCount;
     private long pendingBytes;
@@ -61,8 +57,8 @@ final class BulkWriter {
     private LoopFuture<Void> nextReply = new LoopFuture<>();
 
     /**
-     * Creates a writer that holds back up to {@code maxHeldBytes} of its first rows, and sorts a larger input if it can
-     * repeat a shard key value. The rows of one value stay in one batch until it has {@code maxRunBytes}.
+     * Creates a writer that holds back up to {@code maxHeldBytes} of its first rows. Later, consecutive rows of one shard
+     * key value stay in one batch until it has {@code maxRunBytes}.
      */
     BulkWriter(Session session, PreparedWrite write, byte[] parameters, long maxHeldBytes, long maxRunBytes) {
         this.maxRunBytes = maxRunBytes;
@@ -91,23 +87,7 @@ final class BulkWriter {
             heldRows.addRow(shardKey, row, offset, length);
             return LoopFuture.DONE;
         }
-        if (heldRows != null && maxRunBytes > 0 && write.canRepeatShardKey()) {
-            HeldRows firstRows = heldRows;
-            RowSorter newSorter = new RowSorter(session);
-            heldRows = null;
-            sorter = newSorter;
-            // The caller may release its array after this call.
-            byte[] copy = Arrays.copyOfRange(row, offset, offset + length);
-            return firstRows.moveRowsTo(newSorter).thenCompose(_ -> newSorter.addRow(shardKey, copy, 0, length));
-        }
-        if (sorter != null) {
-            return sorter.addRow(shardKey, row, offset, length);
-        }
         batchHeldRows();
-        return batchRow(shardKey, row, offset, length);
-    }
-
-    private LoopFuture<Void> batchRow(byte[] shardKey, byte[] row, int offset, int length) {
         int shardId = KeyCodec.partitionOf(shardKey, openBatches.length);
         ParameterBatch batch = openBatches[shardId];
         if (batch != null
@@ -147,46 +127,22 @@ final class BulkWriter {
         return pendingBytes() > MIN_FLUSH_BYTES && session.connection().memory().isScarce(bufferBytes);
     }
 
-    /** Waits for the pending rows if they are wide, or if the node is short of memory. */
+    /** Waits for all pending rows if they are wide, or if the node is short of memory. */
     private LoopFuture<Void> addToBatch(ParameterBatch batch, byte[] shardKey, byte[] row, int offset, int length) {
         long previousBytes = batch.sizeBytes();
         batch.add(shardKey, row, offset, length);
         pendingBytes += batch.sizeBytes() - previousBytes;
-        if (pendingBytes <= maxPendingBytes && !isMemoryScarce(batch.sizeBytes())) {
-            return LoopFuture.DONE;
-        }
-        // The next row may continue the last value of this batch.
-        boolean keepsBatchOpen = sorter != null && batch.sizeBytes() < maxRunBytes && pendingBytes > batch.sizeBytes();
-        return commitBatchesExcept(keepsBatchOpen ? batch : null);
+        return pendingBytes > maxPendingBytes || isMemoryScarce(batch.sizeBytes()) ? finish() : LoopFuture.DONE;
     }
 
     LoopFuture<Void> finish() {
         batchHeldRows();
-        return sorter == null ? commitBatchesExcept(null) : commitSortedRows(sorter);
-    }
-
-    private LoopFuture<Void> commitSortedRows(RowSorter rows) {
-        SessionMemory.Allocation memory = session.connection().memory().createAllocation("the rows of a write");
-        return rows.drainRows((shardKey, row) -> {
-                    memory.resize(pendingBytes - pendingBytes % RowStreamWriter.MEMORY_STEP_BYTES);
-                    return batchRow(shardKey, row, 0, row.length);
-                })
-                .thenCompose(_ -> commitBatchesExcept(null))
-                .whenComplete((_, _) -> memory.release());
-    }
-
-    private LoopFuture<Void> commitBatchesExcept(@Nullable ParameterBatch excluded) {
-        IntStream.range(0, openBatches.length)
-                .filter(shardId -> !Objects.equals(openBatches[shardId], excluded))
-                .forEach(this::sealBatch);
+        IntStream.range(0, openBatches.length).forEach(this::sealBatch);
         return awaitRepliesWhile(() -> !busyShards.isEmpty());
     }
 
     <T> LoopFuture<T> abort(SqlError cause) {
         error = PartialCommits.chooseError(error, cause);
-        if (sorter != null) {
-            sorter.discardRows();
-        }
         return Futures.repeatWhile(() -> !busyShards.isEmpty(), () -> nextReply).thenApply(_ -> {
             SqlError finalError = requireNonNull(error);
             throw new SqlException(

@@ -42,7 +42,7 @@ final class RowStreamWriter {
     private static final long BUFFER_BYTES = 4 << 20;
 
     /** Keeps most rows from touching the memory pool, which all loops share. */
-    static final long MEMORY_STEP_BYTES = 8 << 10;
+    private static final long MEMORY_STEP_BYTES = 8 << 10;
 
     /** With {@link #MAX_TRANSACTION_BYTES_PER_KEY}, the size of a bulk write that safely fits into one transaction. */
     private static final int MAX_TRANSACTION_KEY_COUNT = 8192;
