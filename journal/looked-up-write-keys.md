@@ -20,6 +20,10 @@ skipped one whose key changed during the lock wait.
 
 A value that a volatile function decides is still read before its lock: drawing again until the values repeat would bias `random()`.
 
+Two more designs for that case were considered, and not built. Seeding `random()` alike in each attempt repeats the choice only if the rows arrive
+in the same order, which a scan does not promise and any concurrent insert changes. Comparing the value's rows at the statement's cut with the
+locked ones would detect a stale read, but reads each value twice more, and leaves bulk writes and those of over 64 values as they are.
+
 Failing after too many attempts was rejected too. A `LIMIT` without `ORDER BY` can choose other rows each time, since a scan returns a
 transaction's own rows last. So the eighth attempt writes what it finds, as `READ COMMITTED` does in PostgreSQL, under the
 [recheck](correlated-subquery-recheck.md) of each row.
