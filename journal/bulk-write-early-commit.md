@@ -18,11 +18,15 @@ its last value continues.
 
 `ROLLBACK` still does not undo the batches, as the manual says: a bulk write may have more values than a transaction can lock.
 
-A value's rows can still be divided if they are scattered over a larger input, or exceed 4 MiB. Two designs were considered, and not built:
+A value's rows can still be divided if they are scattered over a larger input, or exceed 4 MiB. Two designs were considered:
 
 - Sorting the whole input on disk. A `COPY` would commit nothing until its end, and need its full size on the session's node.
 - Streaming a long run into an open transaction. Its rows could no longer be sent again after a leader change, and it would hold a
   lock while the client is slow.
+
+The first design was built later, in the commit "Sort a large bulk write so that a value's rows commit together", and withdrawn in the next. An independent
+model tester saw no divided value in 75 sorted loads under faults, but an `INSERT ... SELECT` of 10 MiB rows always got `53200`, because the source and the sort
+each reserve three times the widest row. One load took 5.7 s instead of 4.1 s. Import, restore and the memory tests had not run with it.
 
 Refusing a value that exceeds a transaction was rejected, because nothing else can load such a value from a dump.
 

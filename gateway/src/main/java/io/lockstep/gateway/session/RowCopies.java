@@ -4,9 +4,9 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
 

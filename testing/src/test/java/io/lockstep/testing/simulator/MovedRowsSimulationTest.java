@@ -160,7 +160,8 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
 
         assertThat(session.query("COMMIT")).isEqualTo("ERROR 25001");
 
-        assertThat(session.execute("SELECT sum(price), sum(version) FROM prices")).isEqualTo("2000,2000");
+        assertThat(session.execute("SELECT sum(price), sum(version) FROM prices"))
+                .isEqualTo("2000,2000");
         assertThat(session.execute("SELECT count(*) FROM stock")).isEqualTo("5000");
         assertThat(session.execute("TABLE archive")).isEqualTo("0,0");
         session.execute("BEGIN; " + copy + "; COMMIT", drop);
