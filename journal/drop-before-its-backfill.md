@@ -16,9 +16,18 @@ The first attempt sent the rows first again whenever the DDL dropped or truncate
 moved rows by also dropping a helper table, and lost the prices again by relaxing a constraint. In these transactions neither order is safe: each discards
 the original of one copy while the other part can still fail. So their commit is now refused with `25001`, before anything has committed.
 
+A second independent model tester showed that the refusal itself lost data. Updates that split a column with values from the client had committed early,
+and the rollback discarded their new column. So a transaction that has committed rows is not refused.
+
+## What remains
+
+A node failure can still divide such a transaction. The check also misses a copy through the client, or through a table that the transaction
+creates and drops. Untried: counting what the transaction's queries read. `crashDuringCommitKeepsAColumnOrItsCopyThroughTheClient` is expected to fail; the second case has no test.
+
 ## Cost
 
-A move is only suspected, so the migration above is refused too, although it would be safe with the rows first. It needs a `COMMIT` before its drop.
+A move is only suspected, so the migration above is refused too, although it would be safe with the rows first. It needs a `COMMIT` before its drop,
+as did 7 of that tester's 28 ordinary migrations, such as a backfill after the drop of an index.
 Under feature version 1, a transaction with one shard key value is not refused, and commits its rows first unless they need the DDL.
 
 ## Test

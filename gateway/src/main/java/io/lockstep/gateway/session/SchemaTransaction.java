@@ -211,7 +211,9 @@ public final class SchemaTransaction implements SchemaParticipant {
     /** Refuses a commit in parts that a node failure could leave with neither a copy nor its original, whichever part goes first. */
     private void checkCommitOrderExists() {
         RowParticipant rows = session.coordinator().rows();
-        if (rows.hasWrites()
+        // After an early commit, the rollback itself could discard a part of the committed rows.
+        if (!session.coordinator().hasCommittedRows()
+                && rows.hasWrites()
                 && rows.getLockedKeys().size() > 1
                 && (hasMovedData() || provisionalChanges.hasDependentWrites())
                 && provisionalChanges.discardsCopiedData()) {

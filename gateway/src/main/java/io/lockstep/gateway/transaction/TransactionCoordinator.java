@@ -158,6 +158,10 @@ public final class TransactionCoordinator {
         }
     }
 
+    public boolean hasCommittedRows() {
+        return hasCommittedRows;
+    }
+
     /** Returns whether the transaction has committed rows early, or may do so under {@code per_key}. */
     public boolean commitsInParts() {
         return hasCommittedRows || context.isPerKey();

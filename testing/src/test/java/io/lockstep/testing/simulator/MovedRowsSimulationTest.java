@@ -3,6 +3,7 @@ package io.lockstep.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -154,6 +155,7 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
             ALTER TABLE prices ADD cents int; UPDATE prices SET cents = price, version = 2 WHERE version = 1           | ALTER TABLE prices DROP price
             ALTER TABLE archive ALTER n DROP NOT NULL; INSERT INTO archive SELECT id, nullif(price, 0) FROM prices     | DROP TABLE prices
             TRUNCATE archive; INSERT INTO archive SELECT id, n FROM stock JOIN prices USING (id); DELETE FROM stock WHERE id IN (1, 2) | DROP TABLE prices
+            CREATE TABLE copies (id int PRIMARY KEY); INSERT INTO copies SELECT id FROM prices EXCEPT SELECT id FROM archive; DELETE FROM archive | DROP TABLE prices
             """)
     void commitWithoutASafeOrderIsRefusedUntilItIsDivided(String copy, String drop) {
         startPriceMigration(copy + "; " + drop);
@@ -165,6 +167,38 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
         assertThat(session.execute("SELECT count(*) FROM stock")).isEqualTo("5000");
         assertThat(session.execute("TABLE archive")).isEqualTo("0,0");
         session.execute("BEGIN; " + copy + "; COMMIT", drop);
+    }
+
+    @Test
+    void commitIsNotRefusedOnceRowsHaveCommittedEarly() {
+        session.execute(
+                "CREATE TABLE people (id int PRIMARY KEY, name text, fax text, price int)",
+                "INSERT INTO people VALUES (1, 'Al Po', '', 1), (2, 'Cy Wu', '', 2)");
+
+        session.execute("""
+                BEGIN; ALTER TABLE people ADD last_name text;
+                UPDATE people SET name = 'Al', last_name = 'Po' WHERE id = 1; UPDATE people SET name = 'Cy', last_name = 'Wu' WHERE id = 2;
+                ALTER TABLE people DROP fax; ALTER TABLE people ADD cents int; UPDATE people SET cents = price * 100;
+                ALTER TABLE people DROP price; COMMIT""");
+
+        assertThat(session.execute("TABLE people ORDER BY id")).isEqualTo("1,Al,Po,100;2,Cy,Wu,200");
+    }
+
+    @Test
+    void crashDuringCommitKeepsAColumnOrItsCopyThroughTheClient() {
+        session.execute(
+                "CREATE TABLE prices (id int PRIMARY KEY, price int, version int NOT NULL)",
+                "INSERT INTO prices SELECT g, 1, 1 FROM generate_series(1, 2000) g",
+                "BEGIN; ALTER TABLE prices ADD cents int, ALTER version DROP NOT NULL; INSERT INTO stock VALUES (0, 0);"
+                        + " UPDATE prices SET cents = 100; ALTER TABLE prices DROP price");
+        ScriptedSession reader = openSession(0);
+
+        crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id = 0") == 1);
+
+        List<String> counts = List.of(
+                reader.query("SELECT count(price) FROM prices"), reader.query("SELECT count(cents) FROM prices"));
+        knownBug.expectFailure("[\"ERROR 42703\"");
+        assertThat(counts).contains("2000");
     }
 
     @Test
