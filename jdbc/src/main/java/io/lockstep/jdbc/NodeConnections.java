@@ -128,8 +128,10 @@ final class NodeConnections {
         }
     }
 
+    /** A node also gives 08007, with a hint, for a definite error that follows a partial commit. */
     static boolean isOutcomeUnknown(SQLException failure) {
-        return "08007".equals(failure.getSQLState());
+        return "08007".equals(failure.getSQLState())
+                && !String.valueOf(failure.getMessage()).contains("Hint: Nothing else has committed, or will commit.");
     }
 
     /** Closes the JDBC connection between two transactions if its URL now leads to another cluster. */

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reports the failure of an operation that commits in several parts. */
 public final class PartialCommits {
+    /** Tells this 08007 from that of a write that may still commit. The JDBC driver matches the text. */
+    private static final String FINAL_OUTCOME_HINT = "Nothing else has committed, or will commit.";
+
     /**
      * The SQLSTATE classes that blame the statement or its data. Clients retry on other codes, assuming that nothing was written.
      */
@@ -45,7 +48,7 @@ public final class PartialCommits {
                 isMisleading ? SqlState.TRANSACTION_RESOLUTION_UNKNOWN : error.sqlState(),
                 error.message() + " (already committed: " + committedPart + ")",
                 error.detail(),
-                isMisleading ? null : error.hint(),
+                isMisleading ? FINAL_OUTCOME_HINT : error.hint(),
                 error.position(),
                 error.context(),
                 error.table(),

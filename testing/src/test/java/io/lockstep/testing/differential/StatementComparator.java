@@ -197,7 +197,8 @@ final class StatementComparator {
                 && actual.messages()
                         .getLast()
                         .matches(
-                                "(?s).*the schema was changed concurrently \\(already committed: earlier (writes|schema changes) of this transaction\\)");
+                                "(?s).*the schema was changed concurrently \\(already committed: earlier (writes|schema changes) of this transaction\\)"
+                                        + "\\s+Hint: Nothing else has committed.*");
         return environment.isConcurrent()
                 && isInBlock
                 && differences.hasSchemaChanges()

@@ -151,6 +151,28 @@ class DriverSessionIT {
         }
     }
 
+    @Test
+    void definiteErrorAfterAnEarlyCommitKeepsTheConnection() throws Exception {
+        String table = "entries_" + ORDER_IDS.incrementAndGet();
+        cluster.execute("CREATE TABLE " + table + " (k int PRIMARY KEY)");
+        try (Connection connection = connect(cluster)) {
+            SqlSession session = new SqlSession(connection);
+            session.execute(
+                    "SET lockstep.atomicity = 'per_key'",
+                    "BEGIN",
+                    "INSERT INTO " + table + " VALUES (1)",
+                    "ALTER TABLE " + table + " ADD n int",
+                    "CREATE INDEX ON " + table + " (k, n)");
+            cluster.execute("CREATE TABLE " + table + "_other (k int PRIMARY KEY)");
+
+            assertThatThrownBy(() -> session.execute("SELECT n FROM " + table + " WHERE k = 1"))
+                    .hasFieldOrPropertyWithValue("SQLState", "08007");
+
+            session.execute("ROLLBACK");
+            assertThat(queryValue(connection, "SELECT count(*) FROM " + table)).isEqualTo("1");
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"1, true", "1, false", "2, true"})
     void failedPerKeyBatchLeavesNoPartOfAValue(int valueCount, boolean isPrepared) throws Exception {
