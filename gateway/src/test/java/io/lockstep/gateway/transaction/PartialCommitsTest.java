@@ -15,7 +15,7 @@ class PartialCommitsTest {
                 new SqlError(SqlState.DEADLOCK_DETECTED, "deadlock detected").withHint("Retry the transaction.");
         SqlError described = PartialCommits.describe(deadlock, "5 rows");
         assertThat(described.sqlState()).isEqualTo(SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
-        assertThat(described.hint()).isNull();
+        assertThat(described.hint()).isEqualTo("Nothing else has committed, or will commit.");
     }
 
     @ParameterizedTest
