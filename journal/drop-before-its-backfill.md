@@ -19,17 +19,29 @@ the original of one copy while the other part can still fail. So their commit is
 A second independent model tester showed that the refusal itself lost data. Updates that split a column with values from the client had committed early,
 and the rollback discarded their new column. So a transaction that has committed rows is not refused.
 
+That check missed a copy through the client or through a helper table, and it refused 7 of that tester's 28 ordinary migrations. Choosing between two orders
+was the mistake. Feature version 1 had been safe for the usual migration because it has three parts, in program order: what it adds, the rows, and what it drops.
+
+- A block now commits in those three parts. One controller command makes its provisional DDL permanent and applies the private DDL provisionally, so an error
+  in the latter still commits nothing. The locks remain, and other sessions see no intermediate state.
+- An `UPDATE` of new columns alone no longer needs the DDL because the table has lost a column, an index or a constraint. A rollback leaves no trace of it.
+- A copy counts if the DDL discards anything that it has read, a helper table included, and so does [what the client has read](total-computed-by-the-client.md).
+
+A batch of the two existing commands was rejected, because the controller recognizes each only at the top of a change. Sending them one after the other
+was rejected, because concurrent DDL could then fail the second without any outage.
+
 ## What remains
 
-A node failure can still divide such a transaction. The check also misses a copy through the client, or through a table that the transaction
-creates and drops. Untried: counting what the transaction's queries read. `crashDuringCommitKeepsAColumnOrItsCopyThroughTheClient` is expected to fail; the second case has no test.
+Some transactions have no safe order, since their DDL must precede the rows and yet discards their source: the client writes back what the block has
+already dropped, or the block uses a changed table after the drop. Only an atomic commit across shards could make those safe. They are refused if a write shows
+the copy and nothing has committed. Refusing them for a query alone would refuse `SELECT * FROM t; ALTER TABLE t DROP c; INSERT INTO t ...`, which the manual accepts.
+The second case of `crashDuringCommitKeepsATableThatTheClientCopiesAfterItsDrop` is expected to fail.
 
 ## Cost
 
-A move is only suspected, so the migration above is refused too, although it would be safe with the rows first. It needs a `COMMIT` before its drop,
-as did 7 of that tester's 28 ordinary migrations, such as a backfill after the drop of an index.
-Under feature version 1, a transaction with one shard key value is not refused, and commits its rows first unless they need the DDL.
+An interrupted migration of three parts keeps its new tables and columns, so it cannot simply run again. A cancellation, or another session's write that violates a
+constraint of the last part, can interrupt it too. Under feature version 1 such a migration is refused.
 
 ## Test
 
-In `MovedRowsSimulationTest`, `commitWithoutASafeOrderIsRefusedUntilItIsDivided` and `crashDuringCommitKeepsTheDroppedSourceOfACopy`.
+In `MovedRowsSimulationTest`, `backfillAndDropCommitInOneBlock`, `commitWithoutASafeOrderIsRefusedUntilItIsDivided` and the tests named `crashDuringCommit...`.

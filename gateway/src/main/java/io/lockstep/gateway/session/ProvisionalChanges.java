@@ -55,18 +55,20 @@ public final class ProvisionalChanges {
     /**
      * Like {@link SchemaPublisher#publish}, but the change lasts only if the transaction commits.
      *
+     * @param commitsEarlierChanges whether the earlier changes become permanent once this one is in effect
      * @param verification runs once the change is in effect; if it fails, the transaction cannot commit
      */
     LoopFuture<Void> publish(
             CatalogChange change,
             @Nullable Catalog base,
             ChangePreconditions preconditions,
+            boolean commitsEarlierChanges,
             Supplier<LoopFuture<Void>> verification) {
         checkInEffect(session.lane().cluster().metadata().catalog());
         lock = tableLocks.createLock(List.of());
         isInDoubt = true;
         return SchemaPublisher.publish(
-                        session, new CatalogChange.Provisional(lock, !hasPublished, change), base, preconditions)
+                        session, new CatalogChange.Provisional(lock, !hasPublished, change, commitsEarlierChanges), base, preconditions)
                 .whenComplete((_, failure) -> {
                     hasPublished |= failure == null;
                     if (failure != null && !Futures.hasSqlState(failure, SqlState.TRANSACTION_RESOLUTION_UNKNOWN)) {
@@ -74,7 +76,12 @@ public final class ProvisionalChanges {
                         lock = hasPublished ? lock : null;
                     }
                 })
-                .thenCompose(_ -> verification.get())
+                .thenCompose(_ -> {
+                    if (commitsEarlierChanges) {
+                        session.coordinator().recordEarlySchemaCommit();
+                    }
+                    return verification.get();
+                })
                 .thenRun(() -> isInDoubt = false);
     }
 
@@ -88,14 +95,15 @@ public final class ProvisionalChanges {
     /** Records a write under the published {@code catalog}, which has passed {@link #checkInEffect}. */
     public void recordWrite(Catalog catalog, WriteFootprint write) {
         TableLock held = findLock(catalog);
-        Table table = catalog.findTable(write.tableId());
+        Table table = catalog.findTable(write.target().tableId());
         if (held == null || table == null) {
             return;
         }
         UndoRecord undo = requireNonNull(held.undo());
         hasLastingWrites |= !undo.discardsRows(table);
-        moves.recordWrite(catalog, held, table, write);
-        hasDependentWrites |= undo.restoresConstraints(table);
+        moves.recordWrite(catalog, held, table, write, session.transaction().getClientReads());
+        hasDependentWrites |= undo.restoresConstraints(table)
+                && (write.insertsRows() || write.deletesRows() || !undo.discardsUpdate(table, write.assignedColumns()));
         if (!hasDependentWrites && removesKeys(table, write)) {
             Set<Integer> parentIds = undo.listRestoredParentIds(catalog);
             hasDependentWrites = ShardPlan.listRelatedTables(catalog, table.id()).stream()
@@ -115,6 +123,10 @@ public final class ProvisionalChanges {
     /** Returns whether a rollback could discard the only copy of data that the transaction's writes have moved. */
     boolean hasMovedData() {
         return moves.hasMovedData();
+    }
+
+    boolean mayHaveMovedData() {
+        return moves.mayHaveMovedData();
     }
 
     boolean mayLastWriteMoveData() {
@@ -137,14 +149,9 @@ public final class ProvisionalChanges {
         return held != null && requireNonNull(held.undo()).restoresData(catalog);
     }
 
-    /** Returns whether the changes have dropped or truncated data that the transaction's writes have copied. */
-    boolean discardsCopiedData() {
-        Catalog catalog = session.lane().cluster().metadata().catalog();
-        TableLock held = findLock(catalog);
-        return held != null
-                && session.transaction()
-                        .getAllCopies()
-                        .isOriginalDiscarded(requireNonNull(held.undo()).originals(), catalog);
+    /** Returns whether the changes have dropped or truncated an original of {@code copies}, which may itself be a copy of older data. */
+    boolean discardsOriginalOf(RowCopies copies) {
+        return discardsData() && copies.isOriginalDiscarded(session.lane().cluster().metadata().catalog());
     }
 
     /** From then on {@code commitPoint} decides whether the changes last, and {@link #resolve} applies that decision. */

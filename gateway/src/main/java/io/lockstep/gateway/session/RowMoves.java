@@ -13,14 +13,16 @@ import java.util.function.Predicate;
 /** Detects writes that copy data into a table or column that a rollback discards, and then remove it from one that it keeps. */
 final class RowMoves {
     private final RowCopies copies = new RowCopies();
+    private final RowCopies clientCopies = new RowCopies();
     private boolean hasMovedData;
+    private boolean mayClientHaveMovedData;
     private boolean mayLastWriteMoveData;
 
     /** Records a write to {@code table} by the transaction that holds {@code lock}. */
-    void recordWrite(Catalog catalog, TableLock lock, Table table, WriteFootprint write) {
+    void recordWrite(Catalog catalog, TableLock lock, Table table, WriteFootprint write, ClientReads clientReads) {
         UndoRecord undo = requireNonNull(lock.undo());
         if (undo.discardsRows(table)) {
-            copies.addWrite(write, _ -> true);
+            recordCopy(write, _ -> true, clientReads);
             mayLastWriteMoveData = false;
             return;
         }
@@ -31,12 +33,27 @@ final class RowMoves {
                 column < keptColumns.size() && !keptColumns.get(column).isDropped();
         List<Integer> writtenColumns = write.insertsRows() ? table.getVisibleColumns() : write.assignedColumns();
         if (!writtenColumns.stream().allMatch(isKept)) {
-            copies.addWrite(write, isKept.negate());
+            recordCopy(write, isKept.negate(), clientReads);
         }
         List<Integer> overwrittenColumns =
                 write.assignedColumns().stream().filter(isKept).toList();
         hasMovedData |= copies.isOriginalRemoved(write, overwrittenColumns);
-        mayLastWriteMoveData = copies.isOriginalPossiblyRemoved(write, overwrittenColumns);
+        clientReads.recordLastingWrite(write, overwrittenColumns);
+        boolean mayMoveClientCopy = clientCopies.isOriginalRemoved(write, overwrittenColumns);
+        mayClientHaveMovedData |= mayMoveClientCopy;
+        mayLastWriteMoveData = mayMoveClientCopy || copies.isOriginalPossiblyRemoved(write, overwrittenColumns);
+    }
+
+    private void recordCopy(WriteFootprint write, Predicate<Integer> isCopyColumn, ClientReads clientReads) {
+        copies.addWrite(write, isCopyColumn);
+        clientCopies.addOriginalsOf(clientReads.getOriginals());
+        // Unlike a statement, a client can write the copy after it has removed the original.
+        mayClientHaveMovedData |= clientReads.isOriginalRemoved();
+    }
+
+    /** Like {@link #hasMovedData}, but also if the copy may have passed through the client. */
+    boolean mayHaveMovedData() {
+        return hasMovedData || mayClientHaveMovedData;
     }
 
     boolean hasMovedData() {

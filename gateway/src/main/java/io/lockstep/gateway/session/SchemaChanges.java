@@ -56,7 +56,7 @@ public final class SchemaChanges {
                     .withHint(
                             "Move the schema changes before the first write, or SET lockstep.atomicity = 'per_key' to commit the earlier writes.");
         }
-        if (provisionalChanges.hasMovedData()) {
+        if (provisionalChanges.mayHaveMovedData()) {
             // These writes could commit only together with all changes, so they stay open and adopt the schema.
             return publishProvisionally();
         }
@@ -85,8 +85,12 @@ public final class SchemaChanges {
                 session, createBatch(userChanges), findPredictionBase(), createPreconditions()));
     }
 
-    /** Checks the rows against new constraints twice: before the change, and once the shards enforce it, for those written in between. */
     LoopFuture<Void> publishProvisionally() {
+        return publishProvisionally(/* commitsEarlierChanges= */ false);
+    }
+
+    /** Checks the rows against new constraints twice: before the change, and once the shards enforce it, for those written in between. */
+    LoopFuture<Void> publishProvisionally(boolean commitsEarlierChanges) {
         Catalog before = getBaseCatalog();
         Catalog after = getLocalCatalog();
         CatalogChange change = createBatch(List.of());
@@ -99,7 +103,7 @@ public final class SchemaChanges {
                 () -> session.schema().adoptSchema(before, after).thenCompose(_ -> rowCheck.get());
         return rowCheck.get()
                 .thenCompose(_ -> publish(() ->
-                        provisionalChanges.publish(change, findPredictionBase(), createPreconditions(), verification)));
+                        provisionalChanges.publish(change, findPredictionBase(), createPreconditions(), commitsEarlierChanges, verification)));
     }
 
     /** Runs {@code attempt}. A block repeats it while it conflicts with a table lock; a statement is bound again instead. */

@@ -149,7 +149,7 @@ public final class SchemaTransaction implements SchemaParticipant {
 
     @Override
     public boolean hasMovedData() {
-        return provisionalChanges.hasMovedData();
+        return provisionalChanges.mayHaveMovedData();
     }
 
     @Override
@@ -193,30 +193,50 @@ public final class SchemaTransaction implements SchemaParticipant {
         if (!provisionalChanges.isActive() && !rows.isActive() && !pending.needsRowChecks()) {
             return changesRelations ? pending.publishPermanently(userChanges.listChanges()) : publishUserChanges();
         }
+        if (rows.hasWrites() && !canCommitInShard() && commitsRowsBetweenChanges()) {
+            commitsBeforeRows = false;
+            return pinUsedTables().thenCompose(_ -> rows.prepare()).thenCompose(_ -> pending.publishProvisionally(/* commitsEarlierChanges= */ true));
+        }
         boolean precedesRows = !provisionalChanges.isActive() && pending.precedesRowChanges();
         return publishRemainingChanges(pending).thenCompose(_ -> {
-            checkCommitOrderExists();
-            // Otherwise the rows go first, so that a node failure discards old rows only if their replacements have
-            // committed. The originals of moved rows remain until then, but a reversal would discard their copies.
-            commitsBeforeRows = rows.hasWrites()
-                    && !canCommitInShard()
-                    && (precedesRows
-                            || (hasMovedData() && !provisionalChanges.discardsCopiedData())
-                            || provisionalChanges.hasDependentWrites()
-                            || !provisionalChanges.dependsOnRows());
+            commitsBeforeRows = rows.hasWrites() && !canCommitInShard() && shouldCommitBeforeRows(precedesRows);
             return commitsBeforeRows ? pinUsedTables() : LoopFuture.DONE;
         });
     }
 
+    /**
+     * Returns whether the rows may need the published changes, while only the unpublished ones discard data. In that order, a
+     * failure between any two parts loses nothing.
+     */
+    private boolean commitsRowsBetweenChanges() {
+        return supportsCommitPoints()
+                && (provisionalChanges.hasDependentWrites() || provisionalChanges.mayHaveMovedData())
+                && !provisionalChanges.dependsOnRows()
+                && discardsData();
+    }
+
+    /**
+     * Chooses the part that a node failure may leave alone. The changes may hold the copies of what the rows remove, and the rows
+     * those of what the changes discard. What a statement has copied counts for more than what the client may have.
+     */
+    private boolean shouldCommitBeforeRows(boolean precedesRows) {
+        Transaction transaction = session.transaction();
+        boolean discardsOriginal = provisionalChanges.discardsOriginalOf(transaction.getAllCopies());
+        if (provisionalChanges.hasDependentWrites() || provisionalChanges.hasMovedData()) {
+            if (discardsOriginal) {
+                refuseUnsafeCommit();
+            }
+            return provisionalChanges.hasDependentWrites() || !discardsOriginal;
+        }
+        return !discardsOriginal
+                && !provisionalChanges.discardsOriginalOf(transaction.getClientReads().getOriginals())
+                && (precedesRows || provisionalChanges.mayHaveMovedData() || !provisionalChanges.dependsOnRows());
+    }
+
     /** Refuses a commit in parts that a node failure could leave with neither a copy nor its original, whichever part goes first. */
-    private void checkCommitOrderExists() {
-        RowParticipant rows = session.coordinator().rows();
+    private void refuseUnsafeCommit() {
         // After an early commit, the rollback itself could discard a part of the committed rows.
-        if (!session.coordinator().hasCommittedRows()
-                && rows.hasWrites()
-                && rows.getLockedKeys().size() > 1
-                && (hasMovedData() || provisionalChanges.hasDependentWrites())
-                && provisionalChanges.discardsCopiedData()) {
+        if (!session.coordinator().hasCommittedRows() && session.coordinator().rows().getLockedKeys().size() > 1) {
             throw new SqlException(
                             SqlState.ACTIVE_SQL_TRANSACTION,
                             "the writes of several shard key values depend on a schema change, which also drops or truncates data that they have copied")
@@ -322,7 +342,7 @@ public final class SchemaTransaction implements SchemaParticipant {
         return provisionalChanges.isActive()
                 ? LoopFuture.DONE
                 : provisionalChanges.publish(
-                        new CatalogChange.Batch(List.of()), null, commitPreconditions, () -> LoopFuture.DONE);
+                        new CatalogChange.Batch(List.of()), null, commitPreconditions, /* commitsEarlierChanges= */ false, () -> LoopFuture.DONE);
     }
 
     private LoopFuture<Void> publishUserChanges() {

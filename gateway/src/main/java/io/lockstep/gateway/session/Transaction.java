@@ -35,6 +35,7 @@ public final class Transaction implements TransactionContext {
     private final Session session;
     private final TransactionIsolation isolation;
     private final SavepointMemory savepointMemory;
+    private final ClientReads clientReads = new ClientReads();
     private final RowCopies copies = new RowCopies();
 
     /** Unlike {@link #copies}, includes those within one row, whose original a dropped column discards separately. */
@@ -106,12 +107,27 @@ public final class Transaction implements TransactionContext {
         rows.enqueue(shardKey, call);
     }
 
+    /** Records that a statement of a block returns {@code read} to the client. */
+    public void recordClientRead(ReadFootprint read) {
+        clientReads.recordRead(read);
+    }
+
+    ClientReads getClientReads() {
+        return clientReads;
+    }
+
     /** Must precede each execution of {@code write}. */
     public void recordWrite(WriteFootprint write) {
         mayLastWriteRemoveOriginals = copies.isOriginalPossiblyRemoved(write, write.assignedColumns());
         // A copy within one row shares its shard key value, and so its commit, with the removal of the original.
         if (!write.copiesWithinRow()) {
             copies.addWrite(write, _ -> false);
+        }
+        if (!write.deletesRows()) {
+            copies.addOriginalsOf(clientReads.getOriginals());
+        }
+        if (!session.schema().provisionalChanges().isActive()) {
+            clientReads.recordLastingWrite(write, write.assignedColumns());
         }
         if (!session.coordinator().rows().hasWrites()) {
             // The earlier copies have committed.
@@ -245,6 +261,7 @@ public final class Transaction implements TransactionContext {
         finishListener.accept(isCommitted);
         session.parameters().finishTransaction(isCommitted);
         isolation.reset();
+        clientReads.clear();
         copies.clear();
         allCopies.clear();
         isContinuedByQuery = false;

@@ -7,6 +7,7 @@ import com.google.common.primitives.Ints;
 import io.lockstep.gateway.query.PageRead;
 import io.lockstep.gateway.query.PreparedQuery;
 import io.lockstep.gateway.query.SystemViews;
+import io.lockstep.gateway.session.ReadFootprint;
 import io.lockstep.gateway.write.PreparedWrite;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.FormatCodes;
@@ -52,6 +53,7 @@ final class CompiledStatement {
     private final @Nullable PreparedQuery query;
     private final @Nullable PageRead pageRead;
     private @Nullable PreparedWrite write;
+    private @Nullable ReadFootprint resultFootprint;
     private @Nullable FormatCodes describedFormats;
     private byte[] rowDescription = {};
 
@@ -78,6 +80,9 @@ final class CompiledStatement {
         if (WorkMeter.getCurrent().isInComputation() && findWrite(bound.command()) != null) {
             // The first use would be on the loop.
             var _ = getWrite();
+        }
+        if (WorkMeter.getCurrent().isInComputation() && accessesRows()) {
+            var _ = getResultFootprint();
         }
     }
 
@@ -139,6 +144,17 @@ final class CompiledStatement {
                     });
         }
         return write;
+    }
+
+    /** Returns the stored data that the result may show. Requires {@link #accessesRows}. */
+    ReadFootprint getResultFootprint() {
+        if (resultFootprint == null) {
+            WritePlan writePlan = findWritePlan();
+            resultFootprint = writePlan == null
+                    ? ReadFootprint.create(catalog, requireNonNull(findQuery(command())).plan())
+                    : ReadFootprint.createForReturning(catalog, writePlan);
+        }
+        return resultFootprint;
     }
 
     /** Clients describe every execution, so the message is kept for the last formats. */

@@ -249,6 +249,9 @@ public final class StatementExecutor {
     }
 
     private LoopFuture<Void> runWithRetry(CompiledStatement statement, Portal portal, long rowLimit) {
+        if (session.coordinator().isInBlock() && statement.accessesRows()) {
+            transaction.recordClientRead(statement.getResultFootprint());
+        }
         if (!statement.catalog().tableLocks().isEmpty()
                 || session.schema().provisionalChanges().isActive()) {
             TableLock conflict = checkTableLocks(statement);

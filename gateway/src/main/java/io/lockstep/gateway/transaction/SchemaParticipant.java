@@ -26,10 +26,10 @@ public interface SchemaParticipant extends Participant {
     /** Returns whether the transaction's rows must not commit early while the schema changes can still be aborted. */
     boolean mustCommitWithRows();
 
-    /** Returns whether an abort would discard the only copy of data whose original the transaction's writes remove. */
+    /** Returns whether an abort may discard the only copy of data whose original the transaction's writes remove. */
     boolean hasMovedData();
 
-    /** Like {@link #hasMovedData}, for the last write alone, and also if the client may have made the copy. */
+    /** Like {@link #hasMovedData}, for the last write alone, and also if the client may have read the data elsewhere. */
     boolean mayLastWriteMoveData();
 
     boolean changesUsers();

@@ -230,6 +230,11 @@ public final class TransactionCoordinator {
         hasCommittedRows = true;
     }
 
+    /** Like {@link #recordEarlyRowCommit}, for schema changes. */
+    public void recordEarlySchemaCommit() {
+        hasCommittedSchema = true;
+    }
+
     /** Returns {@code error}, extended by what this transaction has committed despite it. */
     public SqlError describeEarlyCommits(SqlError error) {
         if (hasCommittedRows) {

@@ -80,7 +80,7 @@ public final class CatalogRebinder {
                         lock.pinnedIds(),
                         lock.reservedNames(),
                         lock.cascadingTableIds(),
-                        lock.commitPoint());
+                        lock.commitPoint(), lock.hiddenTableIds());
     }
 
     private CatalogObject rebindRelation(CatalogObject relation) {

@@ -54,11 +54,17 @@ public sealed interface CatalogChange {
     /**
      * Applies {@code change} and records its undo in the lock of its transaction, which {@code lock} identifies. Unless
      * {@code isFirst}, that lock must exist. Changes of users are not undone, so they belong in the commit point.
+     *
+     * @param commitsEarlierChanges whether the transaction's earlier changes become permanent, although their locks remain
      */
-    record Provisional(TableLock lock, boolean isFirst, CatalogChange change) implements CatalogChange {
+    record Provisional(TableLock lock, boolean isFirst, CatalogChange change, boolean commitsEarlierChanges) implements CatalogChange {
         public static final SqlError REVERTED = new SqlError(
                 SqlState.SERIALIZATION_FAILURE,
                 "the transaction's schema changes cannot commit, because one of them failed or this node was unreachable");
+
+        public Provisional(TableLock lock, boolean isFirst, CatalogChange change) {
+            this(lock, isFirst, change, /* commitsEarlierChanges= */ false);
+        }
     }
 
     /**

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param reservedNames the former names of renamed relations, which others may not take
  * @param cascadingTableIds the tables from which others may not delete, because that would cascade through an uncommitted key
  * @param commitPoint present while the owner commits
+ * @param hiddenTableIds the new tables that the undo no longer discards, but whose rows the owner is still committing
  */
 public record TableLock(
         UUID ownerId,
@@ -34,7 +35,8 @@ public record TableLock(
         List<Integer> pinnedIds,
         List<String> reservedNames,
         List<Integer> cascadingTableIds,
-        @Nullable CommitPoint commitPoint) {
+        @Nullable CommitPoint commitPoint,
+ List<Integer> hiddenTableIds) {
     /**
      * What decides whether a transaction's provisional changes last.
      *
@@ -52,11 +54,12 @@ public record TableLock(
         pinnedIds = Objects.requireNonNullElse(pinnedIds, List.of());
         reservedNames = Objects.requireNonNullElse(reservedNames, List.of());
         cascadingTableIds = Objects.requireNonNullElse(cascadingTableIds, List.of());
+        hiddenTableIds = Objects.requireNonNullElse(hiddenTableIds, List.of());
     }
 
     /** Returns a lock of the transaction {@code ownerId} that only keeps the definitions of {@code pinnedIds} as they are. */
     public static TableLock createPin(UUID ownerId, int nodeId, long incarnation, List<Integer> pinnedIds) {
-        return new TableLock(ownerId, nodeId, incarnation, List.of(), null, pinnedIds, List.of(), List.of(), null);
+        return new TableLock(ownerId, nodeId, incarnation, List.of(), null, pinnedIds, List.of(), List.of(), null, List.of());
     }
 
     /** Returns whether another session's write to {@code tableId} has to wait. */
@@ -102,9 +105,13 @@ public record TableLock(
                 : undo.changedIds().stream()
                         .map(catalog::findTable)
                         .filter(Objects::nonNull)
-                        .filter(undo::discardsRows)
+                        .filter(this::hidesRows)
                         .map(Table::id)
                         .toList();
+    }
+
+    private boolean hidesRows(Table table) {
+        return (undo != null && undo.discardsRows(table)) || hiddenTableIds.contains(table.id());
     }
 
     /** Returns whether the result of {@code plan}, which is bound against {@code catalog}, could show the owner's changes. */
@@ -124,7 +131,7 @@ public record TableLock(
         Table table = catalog.findTable(relationId);
         return undo != null
                 && (table != null
-                        ? undo.discardsRows(table) || undo.changesColumns(table, table.getVisibleColumns())
+                        ? hidesRows(table) || undo.changesColumns(table, table.getVisibleColumns())
                         : view != null && UndoValidator.dependsOn(catalog, relationId, listReplacedIds(catalog, undo)));
     }
 
@@ -149,7 +156,13 @@ public record TableLock(
                 pinnedIds,
                 reservedNames,
                 cascadingTableIds,
-                newCommitPoint);
+                newCommitPoint, hiddenTableIds);
+    }
+
+    /** Returns this lock with an undo that keeps the owner's changes up to {@code catalog}. */
+    TableLock commitChanges(Catalog catalog) {
+        return new TableLock(ownerId, nodeId, incarnation, tableIds, Objects.requireNonNull(undo).resetTo(catalog), pinnedIds, reservedNames,
+                cascadingTableIds, commitPoint, listRefilledTableIds(catalog));
     }
 
     /** Returns this lock after its owner has provisionally changed {@code before} to {@code after}. */
@@ -186,6 +199,6 @@ public record TableLock(
                 pinnedIds,
                 reservedNames,
                 List.copyOf(cascadingIds),
-                commitPoint);
+                commitPoint, hiddenTableIds);
     }
 }

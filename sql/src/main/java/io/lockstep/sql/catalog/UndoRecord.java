@@ -3,6 +3,7 @@ package io.lockstep.sql.catalog;
 import io.lockstep.sql.plan.ResultColumn;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -26,6 +27,14 @@ public record UndoRecord(List<Integer> changedIds, Catalog originals) {
     public boolean restoresConstraints(Table table) {
         Table original = originals.findTable(table.id());
         return original != null && !discardsRows(table) && !CatalogUndo.isExtension(original, table);
+    }
+
+    /** Returns whether the undo leaves no trace of an update of {@code columns} in {@code table}. Dropped columns keep their values. */
+    public boolean discardsUpdate(Table table, List<Integer> columns) {
+        Table original = originals.getTable(table.id());
+        return original.getVisibleColumns().stream()
+                .noneMatch(column -> columns.contains(column)
+                        || !original.columns().get(column).type().equals(table.columns().get(column).type()));
     }
 
     /** Returns whether the undo restores rows or columns that {@code catalog} has dropped. */
@@ -58,6 +67,13 @@ public record UndoRecord(List<Integer> changedIds, Catalog originals) {
                 || columns.stream()
                         .anyMatch(column -> original.columns().get(column).isDropped()
                                 && !table.columns().get(column).isDropped());
+    }
+
+    /** Returns the record that restores the changed relations as {@code current} has them. */
+    UndoRecord resetTo(Catalog current) {
+        CatalogEditor editor = new CatalogEditor(Catalog.EMPTY);
+        changedIds.stream().map(current::findRelation).filter(Objects::nonNull).forEach(editor::put);
+        return new UndoRecord(changedIds, editor.build(0));
     }
 
     /** Returns the record that also reverts the change from {@code before} to {@code after}. */

@@ -67,6 +67,9 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
             UPDATE archive SET n = (SELECT sum(n) FROM stock) WHERE id = 0; UPDATE stock SET n = 0           | sum(n) FROM archive
             ALTER TABLE archive ADD note text; INSERT INTO archive TABLE stock; DELETE FROM stock            | count(note) FROM archive
             CREATE TABLE totals (n int PRIMARY KEY); INSERT INTO totals VALUES (5000); DELETE FROM stock     | n FROM totals
+            SELECT count(*) FROM stock; UPDATE archive SET n = 5000 WHERE id = 0; DELETE FROM stock          | sum(n) FROM archive
+            SELECT sum(n) FROM stock; UPDATE archive SET n = n + 5000 WHERE id = 0; UPDATE stock SET n = 0   | sum(n) FROM archive
+            SELECT max(n) FROM stock; ALTER TABLE stock ADD m int; UPDATE stock SET m = 1, n = 0             | sum(m) FROM stock
             """)
     void rollbackKeepsTheCopyOfWhatABulkWriteRemoved(String move, String total) {
         session.execute("BEGIN; " + move, "ROLLBACK");
@@ -123,11 +126,16 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
         assertThat(session.execute("SELECT * FROM people ORDER BY id")).isEqualTo("1,Al,Po;2,Cy,Wu;3,Bo,Ng");
     }
 
-    @Test
-    void crashDuringCommitKeepsOneCopyOfEachMovedRow() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO archive SELECT id, n FROM stock WHERE id <= 3000; DELETE FROM stock WHERE id <= 3000",
+                "TABLE stock; INSERT INTO archive SELECT g, 1 FROM generate_series(1, 3000) g; DELETE FROM stock WHERE id <= 3000",
+                "DELETE FROM stock WHERE id <= 3000 RETURNING id, n; INSERT INTO archive SELECT g, 1 FROM generate_series(1, 3000) g"
+            })
+    void crashDuringCommitKeepsOneCopyOfEachMovedRow(String move) {
         ScriptedSession reader = openSession(0);
-        session.execute("BEGIN; TRUNCATE archive; INSERT INTO archive SELECT id, n FROM stock WHERE id <= 3000;"
-                + " DELETE FROM stock WHERE id <= 3000");
+        session.execute("BEGIN; TRUNCATE archive; " + move);
 
         crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id IN (1, 2, 3)") < 3);
 
@@ -140,7 +148,10 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
     @ValueSource(
             strings = {
                 "ALTER TABLE prices ADD cents int; UPDATE prices SET cents = 100 * price; ALTER TABLE prices DROP price",
-                "CREATE TABLE copies (id int PRIMARY KEY, price int); INSERT INTO copies SELECT id, price FROM prices; DROP TABLE prices"
+                "CREATE TABLE copies (id int PRIMARY KEY, price int); INSERT INTO copies SELECT id, price FROM prices; DROP TABLE prices",
+                "ALTER TABLE archive ALTER n DROP NOT NULL; INSERT INTO archive SELECT id, nullif(price, 0) FROM prices; DROP TABLE prices",
+                "CREATE TABLE copies (id int PRIMARY KEY); INSERT INTO copies SELECT id FROM prices EXCEPT SELECT id FROM archive;"
+                        + " DELETE FROM archive; DROP TABLE prices"
             })
     void crashDuringCommitKeepsTheDroppedSourceOfACopy(String migration) {
         ScriptedSession reader = startPriceMigration(migration);
@@ -151,11 +162,78 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE prices ADD cents int; UPDATE prices SET cents = price, version = 2 WHERE version = 1",
+                "ALTER TABLE prices ADD cents int, ALTER version TYPE bigint; UPDATE prices SET cents = price",
+                "ALTER TABLE prices ADD cents int, DROP version; UPDATE prices SET cents = price",
+                "ALTER TABLE prices ADD cents int; UPDATE prices SET cents = price; DELETE FROM prices WHERE cents > 1",
+                "ALTER TABLE prices ADD v int; UPDATE prices SET v = version; ALTER TABLE prices DROP version, ADD cents int;"
+                        + " UPDATE prices SET cents = price"
+            })
+    void backfillAndDropCommitInOneBlock(String backfill) {
+        startPriceMigration(backfill + "; ALTER TABLE prices DROP price; COMMIT");
+
+        assertThat(session.execute("SELECT sum(cents) FROM prices")).isEqualTo("2000");
+        assertThat(session.query("SELECT price FROM prices")).isEqualTo("ERROR 42703");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE prices SET cents = price, old_version = version, version = 0",
+                "TABLE prices; UPDATE prices SET cents = 1, old_version = 1, version = 0"
+            })
+    void crashDuringCommitKeepsBothAMovedAndADroppedColumn(String backfill) {
+        ScriptedSession reader = startPriceMigration("ALTER TABLE prices ADD cents int, ADD old_version int; " + backfill
+                + "; ALTER TABLE prices DROP price; ALTER TABLE prices RENAME cents TO price; ALTER TABLE prices ALTER price SET NOT NULL");
+
+        crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id = 0") == 1);
+
+        assertThat(reader.queryInt("SELECT sum(version) FROM prices")).isBetween(1, 1999);
+        assertThat(reader.query("SELECT sum(price), sum(version) + sum(old_version) FROM prices")).isEqualTo("2000,2000");
+    }
+
+    @Test
+    void violatedConstraintAfterADropCommitsNoEarlierChange() {
+        startPriceMigration("ALTER TABLE prices ADD cents int; UPDATE prices SET cents = price + version, version = 0 WHERE id > 1;"
+                + " ALTER TABLE prices DROP price; ALTER TABLE prices ALTER cents SET NOT NULL");
+
+        assertThat(session.query("COMMIT")).isEqualTo("ERROR 23502");
+
+        assertThat(session.execute("SELECT * FROM prices WHERE id = 2")).isEqualTo("2,1,1");
+    }
+
+    @Test
+    void tableThatReplacesADroppedOneIsNeverSeenInPart() {
+        ScriptedSession reader = startPriceMigration("""
+                ALTER TABLE prices RENAME TO old_prices; CREATE TABLE prices (id int CONSTRAINT new_key PRIMARY KEY, price int);
+                INSERT INTO prices SELECT id, price FROM old_prices UNION ALL TABLE archive; DELETE FROM archive; DROP TABLE old_prices""");
+        delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(20));
+
+        session.sendQuery("COMMIT");
+        while (reader.queryInt("SELECT count(*) FROM stock WHERE id = 0") == 0 && !session.hasResponse()) {
+            simulation.runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(reader.query("SELECT count(*) FROM prices")).isEqualTo("2001");
+    }
+
+    @Test
+    void rollbackRestoresADroppedColumnAndItsIndexAfterABulkBackfill() {
+        session.execute(
+                "ALTER TABLE stock ADD unit int NOT NULL DEFAULT 7, ADD UNIQUE (id, note)",
+                "BEGIN; ALTER TABLE stock DROP unit, DROP note, ADD m int; UPDATE stock SET m = n",
+                "ROLLBACK");
+
+        assertThat(session.execute("SELECT sum(unit), count(note) FROM stock")).isEqualTo("35000,5000");
+        assertThat(session.execute("SELECT * FROM stock WHERE id = 3 AND note = 'old'")).isEqualTo("3,1,old,7");
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            ALTER TABLE prices ADD cents int; UPDATE prices SET cents = price, version = 2 WHERE version = 1           | ALTER TABLE prices DROP price
-            ALTER TABLE archive ALTER n DROP NOT NULL; INSERT INTO archive SELECT id, nullif(price, 0) FROM prices     | DROP TABLE prices
             TRUNCATE archive; INSERT INTO archive SELECT id, n FROM stock JOIN prices USING (id); DELETE FROM stock WHERE id IN (1, 2) | DROP TABLE prices
-            CREATE TABLE copies (id int PRIMARY KEY); INSERT INTO copies SELECT id FROM prices EXCEPT SELECT id FROM archive; DELETE FROM archive | DROP TABLE prices
+            ALTER TABLE archive DROP n; INSERT INTO archive SELECT id FROM prices | DROP TABLE prices
             """)
     void commitWithoutASafeOrderIsRefusedUntilItIsDivided(String copy, String drop) {
         startPriceMigration(copy + "; " + drop);
@@ -197,8 +275,58 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
 
         List<String> counts = List.of(
                 reader.query("SELECT count(price) FROM prices"), reader.query("SELECT count(cents) FROM prices"));
-        knownBug.expectFailure("[\"ERROR 42703\"");
         assertThat(counts).contains("2000");
+    }
+
+    @Test
+    void crashDuringCommitKeepsAColumnThatWasCopiedThroughAHelperTable() {
+        session.execute(
+                "CREATE TABLE prices (id int PRIMARY KEY, price int)",
+                "INSERT INTO prices SELECT g, 1 FROM generate_series(1, 2000) g",
+                """
+                BEGIN; CREATE TABLE copies (id int PRIMARY KEY, price int); INSERT INTO copies TABLE prices;
+                ALTER TABLE prices ADD cents int; SELECT count(*) FROM prices; ALTER TABLE prices DROP price; SELECT count(*) FROM prices;
+                INSERT INTO stock VALUES (0, 0); UPDATE prices SET cents = copies.price FROM copies WHERE copies.id = prices.id;
+                DROP TABLE copies""");
+        ScriptedSession reader = openSession(0);
+
+        crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id = 0") == 1);
+
+        assertThat(reader.query("SELECT sum(price) FROM prices")).isEqualTo("2000");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DROP TABLE prices                                            | false
+            DROP TABLE prices; ALTER TABLE archive ALTER n DROP NOT NULL | true
+            """)
+    void crashDuringCommitKeepsATableThatTheClientCopiesAfterItsDrop(String changes, boolean isKnownBug) {
+        session.execute(
+                "CREATE TABLE prices (id int PRIMARY KEY, price int)",
+                "INSERT INTO prices SELECT g, 1 FROM generate_series(1, 2000) g",
+                "BEGIN; TABLE prices; " + changes
+                        + "; INSERT INTO stock VALUES (0, 0); INSERT INTO archive SELECT g, 1 FROM generate_series(1, 2000) g");
+        ScriptedSession reader = openSession(0);
+
+        crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id = 0") == 1);
+
+        List<String> totals = List.of(reader.query("SELECT sum(price) FROM prices"), reader.query("SELECT sum(n) FROM archive"));
+        if (isKnownBug) {
+            knownBug.expectFailure("[\"ERROR 42P01\"");
+        }
+        assertThat(totals).contains("2000");
+    }
+
+    @Test
+    void rollbackUndoesBothHalvesOfAColumnThatTheClientSplit() {
+        session.execute(
+                """
+                BEGIN; ALTER TABLE stock ADD rest text; SELECT id, note FROM stock WHERE id IN (1, 2);
+                UPDATE stock SET note = 'o', rest = 'ld' WHERE id = 1; UPDATE stock SET note = 'o', rest = 'ld' WHERE id = 2;
+                ALTER TABLE stock ADD m int; UPDATE stock SET m = n WHERE id = 3""",
+                "ROLLBACK");
+
+        assertThat(session.execute("SELECT DISTINCT note FROM stock")).isEqualTo("old");
     }
 
     @Test
@@ -207,16 +335,6 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
                 + " UPDATE archive SET n = n + 1; DELETE FROM stock WHERE id <= 3; COMMIT");
 
         assertThat(session.execute("SELECT sum(n) FROM archive")).isEqualTo("6");
-    }
-
-    @Test
-    void rollbackKeepsATotalThatTheClientComputedBeforeABulkDeletion() {
-        session.execute("BEGIN; UPDATE archive SET n = 5000 WHERE id = 0; DELETE FROM stock", "ROLLBACK");
-
-        String total = session.execute("SELECT (SELECT count(*) FROM stock) + n FROM archive");
-
-        knownBug.expectFailure("but was: \"0\"");
-        assertThat(total).isEqualTo("5000");
     }
 
     /** Returns a second session. The block's first row, which is among the first to commit, is that of id 0 in stock. */
