@@ -68,7 +68,10 @@ public final class ProvisionalChanges {
         lock = tableLocks.createLock(List.of());
         isInDoubt = true;
         return SchemaPublisher.publish(
-                        session, new CatalogChange.Provisional(lock, !hasPublished, change, commitsEarlierChanges), base, preconditions)
+                        session,
+                        new CatalogChange.Provisional(lock, !hasPublished, change, commitsEarlierChanges),
+                        base,
+                        preconditions)
                 .whenComplete((_, failure) -> {
                     hasPublished |= failure == null;
                     if (failure != null && !Futures.hasSqlState(failure, SqlState.TRANSACTION_RESOLUTION_UNKNOWN)) {
@@ -151,7 +154,9 @@ public final class ProvisionalChanges {
 
     /** Returns whether the changes have dropped or truncated an original of {@code copies}, which may itself be a copy of older data. */
     boolean discardsOriginalOf(RowCopies copies) {
-        return discardsData() && copies.isOriginalDiscarded(session.lane().cluster().metadata().catalog());
+        return discardsData()
+                && copies.isOriginalDiscarded(
+                        session.lane().cluster().metadata().catalog());
     }
 
     /** From then on {@code commitPoint} decides whether the changes last, and {@link #resolve} applies that decision. */

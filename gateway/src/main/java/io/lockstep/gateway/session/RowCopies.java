@@ -42,7 +42,8 @@ final class RowCopies {
             return false;
         }
         if (write.deletesRows()) {
-            return columnsByStorage.keySet().stream().anyMatch(storage -> write.deletedTableIds().contains(storage.tableId()));
+            return columnsByStorage.keySet().stream()
+                    .anyMatch(storage -> write.deletedTableIds().contains(storage.tableId()));
         }
         BitSet copiedColumns = columnsByStorage.get(write.target());
         return copiedColumns != null && assignedColumns.stream().anyMatch(copiedColumns::get);

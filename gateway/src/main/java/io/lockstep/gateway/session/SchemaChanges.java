@@ -102,8 +102,8 @@ public final class SchemaChanges {
         Supplier<LoopFuture<Void>> verification =
                 () -> session.schema().adoptSchema(before, after).thenCompose(_ -> rowCheck.get());
         return rowCheck.get()
-                .thenCompose(_ -> publish(() ->
-                        provisionalChanges.publish(change, findPredictionBase(), createPreconditions(), commitsEarlierChanges, verification)));
+                .thenCompose(_ -> publish(() -> provisionalChanges.publish(
+                        change, findPredictionBase(), createPreconditions(), commitsEarlierChanges, verification)));
     }
 
     /** Runs {@code attempt}. A block repeats it while it conflicts with a table lock; a statement is bound again instead. */

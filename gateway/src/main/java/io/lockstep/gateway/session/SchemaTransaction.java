@@ -83,6 +83,16 @@ public final class SchemaTransaction implements SchemaParticipant {
         return userChanges.applyTo(hasUnpublishedChanges() ? getChanges().getLocalCatalog() : published);
     }
 
+    /** Returns the schema to which the private changes were applied, or null if there are none. It lacks later DDL of others. */
+    public @Nullable Catalog findPrivateBase() {
+        if (hasUnpublishedChanges()) {
+            return userChanges.restoreBaseUsers(getChanges().getBaseCatalog());
+        }
+        return userChanges.isEmpty()
+                ? null
+                : userChanges.restoreBaseUsers(session.transaction().getPublishedCatalog());
+    }
+
     /** Runs DDL that was bound against {@code catalog}. Outside a block, a change of relations is published at once. */
     public LoopFuture<Void> applyChange(
             Catalog catalog, CatalogChange change, List<SchemaPublisher.Validation> validations) {
@@ -195,7 +205,9 @@ public final class SchemaTransaction implements SchemaParticipant {
         }
         if (rows.hasWrites() && !canCommitInShard() && commitsRowsBetweenChanges()) {
             commitsBeforeRows = false;
-            return pinUsedTables().thenCompose(_ -> rows.prepare()).thenCompose(_ -> pending.publishProvisionally(/* commitsEarlierChanges= */ true));
+            return pinUsedTables()
+                    .thenCompose(_ -> rows.prepare())
+                    .thenCompose(_ -> pending.publishProvisionally(/* commitsEarlierChanges= */ true));
         }
         boolean precedesRows = !provisionalChanges.isActive() && pending.precedesRowChanges();
         return publishRemainingChanges(pending).thenCompose(_ -> {
@@ -229,14 +241,16 @@ public final class SchemaTransaction implements SchemaParticipant {
             return provisionalChanges.hasDependentWrites() || !discardsOriginal;
         }
         return !discardsOriginal
-                && !provisionalChanges.discardsOriginalOf(transaction.getClientReads().getOriginals())
+                && !provisionalChanges.discardsOriginalOf(
+                        transaction.getClientReads().getOriginals())
                 && (precedesRows || provisionalChanges.mayHaveMovedData() || !provisionalChanges.dependsOnRows());
     }
 
     /** Refuses a commit in parts that a node failure could leave with neither a copy nor its original, whichever part goes first. */
     private void refuseUnsafeCommit() {
         // After an early commit, the rollback itself could discard a part of the committed rows.
-        if (!session.coordinator().hasCommittedRows() && session.coordinator().rows().getLockedKeys().size() > 1) {
+        if (!session.coordinator().hasCommittedRows()
+                && session.coordinator().rows().getLockedKeys().size() > 1) {
             throw new SqlException(
                             SqlState.ACTIVE_SQL_TRANSACTION,
                             "the writes of several shard key values depend on a schema change, which also drops or truncates data that they have copied")
@@ -342,7 +356,11 @@ public final class SchemaTransaction implements SchemaParticipant {
         return provisionalChanges.isActive()
                 ? LoopFuture.DONE
                 : provisionalChanges.publish(
-                        new CatalogChange.Batch(List.of()), null, commitPreconditions, /* commitsEarlierChanges= */ false, () -> LoopFuture.DONE);
+                        new CatalogChange.Batch(List.of()),
+                        null,
+                        commitPreconditions,
+                        /* commitsEarlierChanges= */ false,
+                        () -> LoopFuture.DONE);
     }
 
     private LoopFuture<Void> publishUserChanges() {

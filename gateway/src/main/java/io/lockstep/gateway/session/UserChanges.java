@@ -8,7 +8,7 @@ import java.util.List;
 
 /** A transaction's changes of users. No rollback restores users, so they stay private until the transaction commits. */
 final class UserChanges {
-    private record Step(CatalogChange change, List<User> users) {}
+    private record Step(CatalogChange change, List<User> previousUsers, List<User> users) {}
 
     private final List<Step> steps = new ArrayList<>(0);
 
@@ -20,12 +20,17 @@ final class UserChanges {
 
     /** Adds {@code change}, which was bound against {@code catalog}. */
     void add(Catalog catalog, CatalogChange change) {
-        steps.add(new Step(change, catalog.apply(change).users()));
+        steps.add(new Step(change, catalog.users(), catalog.apply(change).users()));
     }
 
     /** Returns {@code catalog} with the users that the transaction sees. */
     Catalog applyTo(Catalog catalog) {
         return steps.isEmpty() ? catalog : catalog.withUsers(steps.getLast().users);
+    }
+
+    /** Returns {@code catalog} with the users that the transaction saw before its changes. */
+    Catalog restoreBaseUsers(Catalog catalog) {
+        return steps.isEmpty() ? catalog : catalog.withUsers(steps.getFirst().previousUsers);
     }
 
     List<CatalogChange> listChanges() {

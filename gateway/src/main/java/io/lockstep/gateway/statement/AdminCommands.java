@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import io.lockstep.gateway.query.ConstraintCheck;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.pgwire.ScramVerifier;
 import io.lockstep.protocol.layout.ViewQueryValidator;
 import io.lockstep.runtime.async.LoopFuture;
@@ -42,6 +43,24 @@ final class AdminCommands {
                         Lists.transform(
                                 ddl.rowChecks(),
                                 check -> readsOwnWrites -> ConstraintCheck.checkRows(session, check, readsOwnWrites)));
+    }
+
+    /** Fails with 40001 if IF [NOT] EXISTS skips something only because the private catalog lacks another session's change. */
+    static LoopFuture<Void> checkSkippedActions(Session session, CompiledStatement statement, Command.Ddl ddl) {
+        Catalog base = ddl.notices().isEmpty() ? null : session.schema().findPrivateBase();
+        if (base == null) {
+            return LoopFuture.DONE;
+        }
+        Catalog current = session.lane().cluster().metadata().catalog();
+        return SessionWork.compute(
+                        session, () -> statement.listNoticesIn(base).equals(statement.listNoticesIn(current)))
+                .thenAccept(isUnchanged -> {
+                    if (!isUnchanged) {
+                        throw new SqlException(
+                                SqlState.SERIALIZATION_FAILURE,
+                                "an object of this statement was created or dropped concurrently");
+                    }
+                });
     }
 
     static LoopFuture<Void> refreshView(Session session, int viewId) {

@@ -151,10 +151,20 @@ final class CompiledStatement {
         if (resultFootprint == null) {
             WritePlan writePlan = findWritePlan();
             resultFootprint = writePlan == null
-                    ? ReadFootprint.create(catalog, requireNonNull(findQuery(command())).plan())
+                    ? ReadFootprint.create(
+                            catalog, requireNonNull(findQuery(command())).plan())
                     : ReadFootprint.createForReturning(catalog, writePlan);
         }
         return resultFootprint;
+    }
+
+    /** Returns the notices of this DDL statement under {@code other}, which name what it skips, or the error of its binding. */
+    List<String> listNoticesIn(Catalog other) {
+        try {
+            return rebinder.apply(other).command() instanceof Command.Ddl ddl ? ddl.notices() : List.of();
+        } catch (SqlException e) {
+            return List.of(e.error().message());
+        }
     }
 
     /** Clients describe every execution, so the message is kept for the last formats. */

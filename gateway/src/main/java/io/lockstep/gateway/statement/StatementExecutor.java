@@ -340,7 +340,11 @@ public final class StatementExecutor {
                 portal.markSchemaAwaited();
                 yield SchemaPublisher.awaitEarlierChanges(session).thenCompose(_ -> bindToCatalog(portal, rowLimit));
             }
-            case Command.Ddl ddl -> completeWithTag(tag, AdminCommands.changeSchema(session, statement.catalog(), ddl));
+            case Command.Ddl ddl ->
+                completeWithTag(
+                        tag,
+                        AdminCommands.checkSkippedActions(session, statement, ddl)
+                                .thenCompose(_ -> AdminCommands.changeSchema(session, statement.catalog(), ddl)));
             case Command.RefreshView refresh ->
                 completeWithTag(tag, AdminCommands.refreshView(session, refresh.viewId()));
             case Command.DefineUser user ->

@@ -80,7 +80,8 @@ public final class CatalogRebinder {
                         lock.pinnedIds(),
                         lock.reservedNames(),
                         lock.cascadingTableIds(),
-                        lock.commitPoint(), lock.hiddenTableIds());
+                        lock.commitPoint(),
+                        lock.hiddenTableIds());
     }
 
     private CatalogObject rebindRelation(CatalogObject relation) {

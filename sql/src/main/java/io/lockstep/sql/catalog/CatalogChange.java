@@ -57,7 +57,8 @@ public sealed interface CatalogChange {
      *
      * @param commitsEarlierChanges whether the transaction's earlier changes become permanent, although their locks remain
      */
-    record Provisional(TableLock lock, boolean isFirst, CatalogChange change, boolean commitsEarlierChanges) implements CatalogChange {
+    record Provisional(TableLock lock, boolean isFirst, CatalogChange change, boolean commitsEarlierChanges)
+            implements CatalogChange {
         public static final SqlError REVERTED = new SqlError(
                 SqlState.SERIALIZATION_FAILURE,
                 "the transaction's schema changes cannot commit, because one of them failed or this node was unreachable");

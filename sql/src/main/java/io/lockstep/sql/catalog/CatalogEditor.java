@@ -101,7 +101,8 @@ final class CatalogEditor {
                 : takeProvisionalLock(provisional.lock().ownerId());
         Catalog before = build(0);
         apply(provisional.change());
-        tableLocks.add((provisional.commitsEarlierChanges() ? lock.commitChanges(before) : lock).extend(before, build(0)));
+        tableLocks.add(
+                (provisional.commitsEarlierChanges() ? lock.commitChanges(before) : lock).extend(before, build(0)));
     }
 
     private void revertProvisional(UUID ownerId) {

@@ -36,7 +36,7 @@ public record TableLock(
         List<String> reservedNames,
         List<Integer> cascadingTableIds,
         @Nullable CommitPoint commitPoint,
- List<Integer> hiddenTableIds) {
+        List<Integer> hiddenTableIds) {
     /**
      * What decides whether a transaction's provisional changes last.
      *
@@ -59,7 +59,8 @@ public record TableLock(
 
     /** Returns a lock of the transaction {@code ownerId} that only keeps the definitions of {@code pinnedIds} as they are. */
     public static TableLock createPin(UUID ownerId, int nodeId, long incarnation, List<Integer> pinnedIds) {
-        return new TableLock(ownerId, nodeId, incarnation, List.of(), null, pinnedIds, List.of(), List.of(), null, List.of());
+        return new TableLock(
+                ownerId, nodeId, incarnation, List.of(), null, pinnedIds, List.of(), List.of(), null, List.of());
     }
 
     /** Returns whether another session's write to {@code tableId} has to wait. */
@@ -156,13 +157,23 @@ public record TableLock(
                 pinnedIds,
                 reservedNames,
                 cascadingTableIds,
-                newCommitPoint, hiddenTableIds);
+                newCommitPoint,
+                hiddenTableIds);
     }
 
     /** Returns this lock with an undo that keeps the owner's changes up to {@code catalog}. */
     TableLock commitChanges(Catalog catalog) {
-        return new TableLock(ownerId, nodeId, incarnation, tableIds, Objects.requireNonNull(undo).resetTo(catalog), pinnedIds, reservedNames,
-                cascadingTableIds, commitPoint, listRefilledTableIds(catalog));
+        return new TableLock(
+                ownerId,
+                nodeId,
+                incarnation,
+                tableIds,
+                Objects.requireNonNull(undo).resetTo(catalog),
+                pinnedIds,
+                reservedNames,
+                cascadingTableIds,
+                commitPoint,
+                listRefilledTableIds(catalog));
     }
 
     /** Returns this lock after its owner has provisionally changed {@code before} to {@code after}. */
@@ -199,6 +210,7 @@ public record TableLock(
                 pinnedIds,
                 reservedNames,
                 List.copyOf(cascadingIds),
-                commitPoint, hiddenTableIds);
+                commitPoint,
+                hiddenTableIds);
     }
 }

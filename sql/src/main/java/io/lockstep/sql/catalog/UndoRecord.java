@@ -34,7 +34,10 @@ public record UndoRecord(List<Integer> changedIds, Catalog originals) {
         Table original = originals.getTable(table.id());
         return original.getVisibleColumns().stream()
                 .noneMatch(column -> columns.contains(column)
-                        || !original.columns().get(column).type().equals(table.columns().get(column).type()));
+                        || !original.columns()
+                                .get(column)
+                                .type()
+                                .equals(table.columns().get(column).type()));
     }
 
     /** Returns whether the undo restores rows or columns that {@code catalog} has dropped. */

@@ -168,6 +168,22 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
         assertThat(other.awaitResult()).isEqualTo(expectedResult);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            CREATE USER clerk PASSWORD 'a'  | CREATE USER guest PASSWORD 'b' | DROP USER IF EXISTS guest
+            ALTER TABLE shops ADD extra int | CREATE USER guest PASSWORD 'b' | DROP USER IF EXISTS guest
+            ALTER TABLE shops ADD extra int | DROP TABLE migrations          | CREATE TABLE IF NOT EXISTS migrations (k int PRIMARY KEY)
+            """)
+    void blockSkipsNoStatementBecauseOfItsOutdatedSchema(String ownDdl, String concurrentDdl, String statement) {
+        owner.execute("BEGIN", ownDdl);
+        other.execute("DROP TABLE prices");
+        owner.execute(statement);
+
+        other.execute(concurrentDdl);
+
+        assertThat(owner.query(statement)).isEqualTo("ERROR 40001");
+    }
+
     @Test
     void crashRollsBackAnUncommittedTable() {
         owner.execute("BEGIN", "CREATE TABLE drafts (id int PRIMARY KEY)", "INSERT INTO drafts VALUES (1)");

@@ -185,19 +185,22 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
                 "TABLE prices; UPDATE prices SET cents = 1, old_version = 1, version = 0"
             })
     void crashDuringCommitKeepsBothAMovedAndADroppedColumn(String backfill) {
-        ScriptedSession reader = startPriceMigration("ALTER TABLE prices ADD cents int, ADD old_version int; " + backfill
-                + "; ALTER TABLE prices DROP price; ALTER TABLE prices RENAME cents TO price; ALTER TABLE prices ALTER price SET NOT NULL");
+        ScriptedSession reader = startPriceMigration(
+                "ALTER TABLE prices ADD cents int, ADD old_version int; " + backfill
+                        + "; ALTER TABLE prices DROP price; ALTER TABLE prices RENAME cents TO price; ALTER TABLE prices ALTER price SET NOT NULL");
 
         crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id = 0") == 1);
 
         assertThat(reader.queryInt("SELECT sum(version) FROM prices")).isBetween(1, 1999);
-        assertThat(reader.query("SELECT sum(price), sum(version) + sum(old_version) FROM prices")).isEqualTo("2000,2000");
+        assertThat(reader.query("SELECT sum(price), sum(version) + sum(old_version) FROM prices"))
+                .isEqualTo("2000,2000");
     }
 
     @Test
     void violatedConstraintAfterADropCommitsNoEarlierChange() {
-        startPriceMigration("ALTER TABLE prices ADD cents int; UPDATE prices SET cents = price + version, version = 0 WHERE id > 1;"
-                + " ALTER TABLE prices DROP price; ALTER TABLE prices ALTER cents SET NOT NULL");
+        startPriceMigration(
+                "ALTER TABLE prices ADD cents int; UPDATE prices SET cents = price + version, version = 0 WHERE id > 1;"
+                        + " ALTER TABLE prices DROP price; ALTER TABLE prices ALTER cents SET NOT NULL");
 
         assertThat(session.query("COMMIT")).isEqualTo("ERROR 23502");
 
@@ -227,7 +230,8 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
                 "ROLLBACK");
 
         assertThat(session.execute("SELECT sum(unit), count(note) FROM stock")).isEqualTo("35000,5000");
-        assertThat(session.execute("SELECT * FROM stock WHERE id = 3 AND note = 'old'")).isEqualTo("3,1,old,7");
+        assertThat(session.execute("SELECT * FROM stock WHERE id = 3 AND note = 'old'"))
+                .isEqualTo("3,1,old,7");
     }
 
     @ParameterizedTest
@@ -310,7 +314,8 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
 
         crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id = 0") == 1);
 
-        List<String> totals = List.of(reader.query("SELECT sum(price) FROM prices"), reader.query("SELECT sum(n) FROM archive"));
+        List<String> totals =
+                List.of(reader.query("SELECT sum(price) FROM prices"), reader.query("SELECT sum(n) FROM archive"));
         if (isKnownBug) {
             knownBug.expectFailure("[\"ERROR 42P01\"");
         }
@@ -319,12 +324,10 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
 
     @Test
     void rollbackUndoesBothHalvesOfAColumnThatTheClientSplit() {
-        session.execute(
-                """
+        session.execute("""
                 BEGIN; ALTER TABLE stock ADD rest text; SELECT id, note FROM stock WHERE id IN (1, 2);
                 UPDATE stock SET note = 'o', rest = 'ld' WHERE id = 1; UPDATE stock SET note = 'o', rest = 'ld' WHERE id = 2;
-                ALTER TABLE stock ADD m int; UPDATE stock SET m = n WHERE id = 3""",
-                "ROLLBACK");
+                ALTER TABLE stock ADD m int; UPDATE stock SET m = n WHERE id = 3""", "ROLLBACK");
 
         assertThat(session.execute("SELECT DISTINCT note FROM stock")).isEqualTo("old");
     }

@@ -1,0 +1,12 @@
+# A block skipped DDL because of its outdated schema
+
+**Found by** an independent model tester of the clients.
+
+**Symptom.** After `BEGIN; ALTER USER ...`, another session created a user. The block's `DROP USER IF EXISTS` and `COMMIT` succeeded, and the user could still log in.
+`CREATE TABLE IF NOT EXISTS` likewise skipped a table that another session had dropped.
+
+**Cause.** From its first DDL on, a block binds against a private catalog. The controller validates each change against the current one, but a skipped statement has no change.
+
+**Fix.** A statement that skips something is bound against the base of the private catalog and against the current catalog. If it skips different things, it gets `40001`.
+
+**Test.** `DdlAtomicitySimulationTest.blockSkipsNoStatementBecauseOfItsOutdatedSchema`.
