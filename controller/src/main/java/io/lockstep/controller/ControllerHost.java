@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ControllerHost {
     private static final long MEMBERSHIP_CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
+    private static final long LOCK_WAIT_EXPIRY_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
     /** Spans two {@link LeaderAnnouncement}s and a reconnection. */
     private static final long LISTENING_NANOS = MILLISECONDS.toNanos(1500);
@@ -49,6 +50,7 @@ public final class ControllerHost {
     private final SchemaRecorder schemaRecorder;
     private final ClusterMember member;
     private final RpcEndpoint rpc;
+    private final DeadlockDetector deadlocks;
 
     /** The controller's voters according to the best source before the metadata. */
     private List<Integer> knownVoters;
@@ -81,6 +83,7 @@ public final class ControllerHost {
         this.bootstrap = bootstrap;
         this.rpc = RpcEndpoint.bind(runtime.network(), Service.CONTROLLER.addressOn(runtime.nodeId()), this::onRequest);
         this.schemaRecorder = new SchemaRecorder(rpc.endpoint().loop(), runtime.disk());
+        this.deadlocks = new DeadlockDetector(rpc.endpoint().loop());
         this.discovery = new SurvivorDiscovery(runtime, rpc, replicationHosts, bootstrap, descriptor, identity);
         this.replica = new ControllerReplica(
                 runtime, replication, rpc, bootstrap, discovery, mayCreateCluster(runtime, bootstrap, identity));
@@ -98,6 +101,7 @@ public final class ControllerHost {
             onJoined.accept(this);
         });
         member.setIdentityListener(this::followPlacement);
+        expireLockWaits();
         knownVoters = identity == null ? bootstrap.seedIds() : identity.controllerVoters();
         boolean hasLog = replication.listStoredGroupIds().contains(GroupPlacement.CONTROLLER_GROUP_ID);
         boolean isSoleVoter = knownVoters.equals(List.of(runtime.nodeId()));
@@ -169,6 +173,11 @@ public final class ControllerHost {
             return false;
         }
         return true;
+    }
+
+    private void expireLockWaits() {
+        deadlocks.removeExpiredWaits();
+        rpc.endpoint().loop().schedule(LOCK_WAIT_EXPIRY_INTERVAL_NANOS, this::expireLockWaits);
     }
 
     private void startSchemaRecorder(NodeDescriptor descriptor) {
@@ -267,6 +276,10 @@ public final class ControllerHost {
         }
         if (request instanceof LeaderAnnouncement announcement) {
             onAnnouncement(announcement);
+            return;
+        }
+        if (request instanceof ControllerMessage.ReportLockWait report) {
+            responder.accept(deadlocks.handleReport(report));
             return;
         }
         if (request instanceof SequenceCheckpoint checkpoint) {

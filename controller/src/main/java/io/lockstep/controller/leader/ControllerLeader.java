@@ -81,7 +81,6 @@ public final class ControllerLeader {
     private final FreshCutRounds freshCuts;
     private final StatusQueries queries;
     private final SequenceCheckpoints sequenceCheckpoints;
-    private final DeadlockDetector deadlocks;
 
     /** Takes over {@code committed}, which includes the whole log. {@code log} proposes an entry. */
     public ControllerLeader(
@@ -126,7 +125,6 @@ public final class ControllerLeader {
         freshCuts = new FreshCutRounds(rpc, draft);
         queries = new StatusQueries(committed, nodes);
         sequenceCheckpoints = new SequenceCheckpoints(endpoint, draft, committed);
-        deadlocks = new DeadlockDetector(endpoint.loop());
         announceLeadership();
         draft.schedule(TICK_NANOS, this::tick);
         draft.schedule(BACKLOG_INTERVAL_NANOS, this::measureBacklog);
@@ -166,7 +164,6 @@ public final class ControllerLeader {
             case ControllerMessage.FetchFreshCut(UUID requestId) -> freshCuts.addRequest(requestId, responder);
             case ControllerMessage.FetchCuts(long firstNumber, int maxCount) ->
                 responder.accept(queries.fetchCuts(firstNumber, maxCount));
-            case ControllerMessage.ReportLockWait report -> responder.accept(deadlocks.handleReport(report));
             case ControllerMessage.FetchSequenceCallCounts(List<Integer> sequenceIds) -> {
                 // A deposed leader, whose counters may be outdated, cannot commit this cut.
                 draft.requireCut();
@@ -247,7 +244,6 @@ public final class ControllerLeader {
         groups.updatePlacement();
         contactSilentNodes();
         sessions.releaseOrphans();
-        deadlocks.removeExpiredWaits();
         tentativeChanges.revertOrphans();
         tentativeChanges.releaseOrphanedTableLocks(commitResolver);
         supervisor.superviseDataflows();

@@ -1,5 +1,10 @@
 package io.lockstep.gateway.session;
 
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterView;
+import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -17,7 +22,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 
-/** Reports one long lock wait to the controller, and fails the session's statement if it is the victim of a deadlock. */
+/** Reports one long lock wait to the controller, or without it to a shard node, and fails the session's statement if it is the victim of a deadlock. */
 final class LockWaitReporter implements Cancellable {
     private static final long FIRST_REPORT_DELAY_NANOS = SECONDS.toNanos(1);
     private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
@@ -49,8 +54,8 @@ final class LockWaitReporter implements Cancellable {
     private final Wait wait;
     private final UUID waitId;
     private final long startMicros;
+    private final Map<Integer, Recipient> recipientsByNodeId = new HashMap<>();
     private Cancellable timer;
-    private long previousSequence;
     private boolean isCancelled;
 
     /** Starts reporting {@code wait}, which began {@code elapsedNanos} ago. Cancel the reporter when the wait ends. */
@@ -61,7 +66,7 @@ final class LockWaitReporter implements Cancellable {
         this.waitId = new UUID(loop.random().nextLong(), loop.random().nextLong());
         this.startMicros = wait.getStartTimestamp(
                 DateTimes.fromUnixMicros(loop.wallClockMicros()) - NANOSECONDS.toMicros(elapsedNanos));
-        this.timer = loop.schedule(Math.max(0, FIRST_REPORT_DELAY_NANOS - elapsedNanos), this::sendReport);
+        this.timer = loop.schedule(Math.max(0, FIRST_REPORT_DELAY_NANOS - elapsedNanos), this::sendReports);
     }
 
     /** Reports a wait for {@code lock} until {@code acquisition} completes, and returns the same outcome. */
@@ -76,34 +81,69 @@ final class LockWaitReporter implements Cancellable {
         timer.cancel();
     }
 
-    private void sendReport() {
-        Set<LockId> heldLocks = wait.streamHeldLocks(session).collect(ImmutableSet.toImmutableSet());
-        if (heldLocks.isEmpty()) {
-            scheduleReport();
+    private void sendReports() {
+        if (session.cancellation().reason() != null) {
             return;
         }
-        ControllerMessage.ReportLockWait report = new ControllerMessage.ReportLockWait(
-                waitId,
-                startMicros,
-                wait.isAbortable(),
-                heldLocks,
-                wait.streamAwaitedLocks().collect(ImmutableSet.toImmutableSet()),
-                previousSequence);
-        session.lane().controller().reportLockWait(report).addCallbacks(this::handleStatus, _ -> scheduleReport());
-    }
-
-    private void handleStatus(ControllerMessage.LockWaitStatus status) {
-        previousSequence = status.sequence();
-        if (status.isDeadlockVictim() && !isCancelled) {
-            session.cancellation().cancel(DEADLOCK);
-        } else {
-            scheduleReport();
+        timer = loop.schedule(REPORT_INTERVAL_NANOS, this::sendReports);
+        Set<LockId> heldLocks = wait.streamHeldLocks(session).collect(ImmutableSet.toImmutableSet());
+        if (heldLocks.isEmpty()) {
+            return;
+        }
+        Set<LockId> awaitedLocks = wait.streamAwaitedLocks().collect(ImmutableSet.toImmutableSet());
+        for (int nodeId : listRecipientIds()) {
+            Recipient recipient = recipientsByNodeId.computeIfAbsent(nodeId, Recipient::new);
+            boolean isResponsive = !recipient.isAwaitingResponse && !recipient.hasFailed;
+            recipient.sendReport(heldLocks, awaitedLocks);
+            if (isResponsive) {
+                return;
+            }
         }
     }
 
-    private void scheduleReport() {
-        if (!isCancelled && session.cancellation().reason() == null) {
-            timer = loop.schedule(REPORT_INTERVAL_NANOS, this::sendReport);
+    /** All gateways use this order, so the reports of a cycle meet at the first node that responds. */
+    private List<Integer> listRecipientIds() {
+        ClusterView cluster = session.lane().cluster();
+        ClusterMetadata metadata = cluster.metadata();
+        return Stream.concat(
+                        cluster.isConnected() ? Stream.of(metadata.controller().leaderId()) : Stream.empty(),
+                        metadata.listShardHostIds().stream().filter(metadata::isLive).sorted())
+                .distinct()
+                .toList();
+    }
+
+    /** A node whose deadlock detector gets the reports. */
+    private final class Recipient {
+        private final int nodeId;
+        private long previousSequence;
+        private boolean isAwaitingResponse;
+        private boolean hasFailed;
+
+        Recipient(int nodeId) {
+            this.nodeId = nodeId;
+        }
+
+        void sendReport(Set<LockId> heldLocks, Set<LockId> awaitedLocks) {
+            if (isAwaitingResponse) {
+                return;
+            }
+            isAwaitingResponse = true;
+            ControllerMessage.ReportLockWait report = new ControllerMessage.ReportLockWait(
+                    waitId, startMicros, wait.isAbortable(), heldLocks, awaitedLocks, previousSequence);
+            session.lane().controller().reportLockWait(nodeId, report).addCallbacks(this::handleStatus, _ -> {
+                isAwaitingResponse = false;
+                hasFailed = true;
+            });
+        }
+
+        private void handleStatus(ControllerMessage.LockWaitStatus status) {
+            isAwaitingResponse = false;
+            hasFailed = false;
+            previousSequence = status.sequence();
+            if (status.isDeadlockVictim() && !isCancelled) {
+                cancel();
+                session.cancellation().cancel(DEADLOCK);
+            }
         }
     }
 }

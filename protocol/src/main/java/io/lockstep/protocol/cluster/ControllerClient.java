@@ -1,5 +1,6 @@
 package io.lockstep.protocol.cluster;
 
+import java.util.function.IntSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -183,9 +184,9 @@ public final class ControllerClient {
         return call(new ControllerMessage.FetchStatus(), TIMEOUT_NANOS);
     }
 
-    /** Sends {@code report} once, because a retry would repeat outdated locks. */
-    public LoopFuture<ControllerMessage.LockWaitStatus> reportLockWait(ControllerMessage.ReportLockWait report) {
-        return call(report, 0);
+    /** Sends {@code report} to {@code nodeId} once, because a retry would repeat outdated locks. */
+    public LoopFuture<ControllerMessage.LockWaitStatus> reportLockWait(int nodeId, ControllerMessage.ReportLockWait report) {
+        return call(() -> nodeId, report, 0);
     }
 
     private LoopFuture<Long> execute(ControllerCommand command) {
@@ -241,28 +242,33 @@ public final class ControllerClient {
     }
 
     private <R extends Message> LoopFuture<R> call(ControllerMessage.Request<R> request, long timeoutNanos) {
-        Call<R> call = new Call<>(request, timeoutNanos);
+        return call(() -> cluster.metadata().controller().leaderId(), request, timeoutNanos);
+    }
+
+    private <R extends Message> LoopFuture<R> call(IntSupplier recipientId, ControllerMessage.Request<R> request, long timeoutNanos) {
+        Call<R> call = new Call<>(recipientId, request, timeoutNanos);
         call.send();
         return call.result;
     }
 
     /** One request with its retries. */
     private final class Call<R extends Message> {
+        private final IntSupplier recipientId;
         private final ControllerMessage.Request<R> request;
         private final long timeoutNanos;
         private final LoopFuture<R> result = new LoopFuture<>();
         private long startNanos = loop.nowNanos();
 
-        Call(ControllerMessage.Request<R> request, long timeoutNanos) {
+        Call(IntSupplier recipientId, ControllerMessage.Request<R> request, long timeoutNanos) {
+            this.recipientId = recipientId;
             this.request = request;
             this.timeoutNanos = timeoutNanos;
         }
 
         void send() {
             if (!result.isDone()) {
-                Address leader = Service.CONTROLLER.addressOn(
-                        cluster.metadata().controller().leaderId());
-                rpc.call(leader, request, ATTEMPT_TIMEOUT_NANOS)
+                Address recipient = Service.CONTROLLER.addressOn(recipientId.getAsInt());
+                rpc.call(recipient, request, ATTEMPT_TIMEOUT_NANOS)
                         .addCallback((response, timeout) ->
                                 handleResponse(timeout == null ? response : ControllerMessage.NOT_LEADER));
             }

@@ -1,5 +1,7 @@
 package io.lockstep.testing.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -82,19 +84,24 @@ class ControllerOutageSimulationTest extends ScriptedSimulationBase {
         assertThat(session.execute("SELECT count(*) FROM tickets WHERE k = 1")).isEqualTo("0");
     }
 
-    @Test
-    void deadlockIsResolved() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deadlockIsResolved(boolean isFirstShardNodeKilled) {
+        session = openSession(isFirstShardNodeKilled ? 5 : 3);
         ScriptedSession other = openSession(4);
         String first = "INSERT INTO products VALUES (" + session.findKeyOfShard(0) + ") RETURNING 1";
         String second = "INSERT INTO products VALUES (" + session.findKeyOfShard(1) + ") RETURNING 1";
         killControllerMajority();
+        if (isFirstShardNodeKilled) {
+            List.of(2, 3).forEach(id -> simulation.node(id).kill());
+            runForSeconds(5);
+        }
         session.execute("SET lockstep.atomicity = 'per_key'", "SET lock_timeout = '20s'", "BEGIN", first);
         other.execute("SET lockstep.atomicity = 'per_key'", "SET lock_timeout = '20s'", "BEGIN", second);
         session.sendQuery(second);
         other.sendQuery(first);
         List<String> results = List.of(session.awaitResult(), other.awaitResult());
 
-        knownBug.expectFailure("ERROR 55P03");
         assertThat(results).containsExactlyInAnyOrder("1", "ERROR 40P01");
     }
 

@@ -1,4 +1,4 @@
-package io.lockstep.controller.leader;
+package io.lockstep.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.lockstep.controller.leader;
+package io.lockstep.controller;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -22,11 +22,11 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds cycles among the lock waits that gateways report. Nothing is replicated: the next reports rebuild the graph.
+ * Finds cycles among the lock waits that gateways report. Every node has one, and nothing is replicated: the next reports rebuild the graph.
  *
  * <p>Reports describe different moments, so they can form a cycle that never existed. A cycle counts only if each of its waits
- * was reported again after this leader knew all of them. Its victim is the abortable wait that began last, so every
- * leader selects the same one.
+ * was reported again after this detector knew all of them. Its victim is the abortable wait that began last, so every
+ * detector selects the same one.
  */
 final class DeadlockDetector {
     private static final long EXPIRY_NANOS = SECONDS.toNanos(3);
@@ -47,7 +47,7 @@ final class DeadlockDetector {
     private final Map<UUID, Wait> waits = new LinkedHashMap<>();
     private final SetMultimap<LockId, UUID> waitIdsByHeldLock = LinkedHashMultimap.create();
 
-    /** Random, so that the sequences of another leader are recognized. */
+    /** Random, so that the sequences of another detector are recognized. */
     private final long initialSequence;
 
     private long sequence;
