@@ -23,7 +23,7 @@ constraint that does hold. The latency was not measured.
 alone. Now the catalog reaches the disk first (`StoredCatalogVersion`). A follower refuses a catalog version entry, and a snapshot, until its
 node has stored that version, and then asks the leader to repeat it. A leader holds the writes of a plan with that version. A node whose
 feed does not bring the version within 0.2 s copies the catalog from a peer (`CatalogExchange`), so it keeps replicating without the
-controller. Releases of feature version 1 cannot answer that request, so the rule starts with version 2.
+controller. Releases of feature version 1 cannot answer that request, so the rule at first started with version 2.
 
 That pause exposed another bug. The 256 concurrent requests of one insert right after DDL all waited, exceeded the admission limit of a lane with little
 memory, and got `53000` (`SchemaIsolationSimulationTest.rolledBackPrimaryKeyLeavesNoRows`). Holding only commits did not help, because every statement
@@ -35,6 +35,13 @@ chooses a catalog. Detecting the gap afterwards was rejected too, because it can
 Each catalog version now delays commits until a majority has replaced the file. A node that cannot write the file stops acknowledging
 entries, as it does when it cannot write its log.
 
+**Third fix.** Until the version was raised, the second fix was off, and both symptoms remained. Only the request was new, though: a refusal of
+entries is local. The rule now holds under every version. Below version 2 a node sends the peer a heartbeat instead, which every release answers
+with the missing metadata. It then follows that peer's feed for the 2 s of a subscription.
+
+Rows that a survivor received while it ran an earlier release are beyond any fix in this one. The recovery could see their catalog version in
+the log, but no survivor has that catalog, and rows carry only a storage id: those after a `TRUNCATE` look like those of a new table.
+
 **Tests.** `LostControllerEntriesSimulationTest`, with `survivorThatGotRowsButNoMetadataReadsThem` and
-`indexMatchesTheRowsOfASurvivorThatGotNoCatalog` for the second fix, and
+`indexMatchesTheRowsOfASurvivorThatGotNoCatalog` for the second and third fix, and
 `ForcedRecoverySimulationTest.indexWhoseDropWasLostMatchesTheRows`.

@@ -1,5 +1,7 @@
 package io.lockstep.controller;
 
+import io.lockstep.sql.catalog.FeatureVersion;
+import io.lockstep.controller.feed.FeedMessage;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.Service;
@@ -57,7 +59,19 @@ final class CatalogExchange {
         if (!peerIds.isEmpty()) {
             nextRequestNanos = nowNanos + REQUEST_INTERVAL_NANOS;
             int peerId = peerIds.get(Math.floorMod(peerIndex++, peerIds.size()));
+            requestCatalog(peerId, version);
+        }
+    }
+
+    private void requestCatalog(int peerId, long version) {
+        if (getNewestCatalog().featureVersion() >= FeatureVersion.CATALOG_BEFORE_ROWS) {
             endpoint.send(Service.CONTROLLER.addressOn(peerId), new CatalogRequest(version));
+        } else {
+            // Every release answers a heartbeat by sending the missing metadata to this node's feed.
+            endpoint.send(
+                    Service.CLUSTER_FEED.addressOn(peerId),
+                    new FeedMessage.Heartbeat(
+                            view.metadata().version(), view.latestCut().number(), /* treeChild= */ false, List.of()));
         }
     }
 

@@ -87,12 +87,6 @@ final class SchemaRecorder {
         loop.schedule(TICK_NANOS, this::tick);
     }
 
-    private void publishStoredVersion(ClusterView view, Catalog newest) {
-        long storedVersion = stored == null ? 0 : stored.catalog().version();
-        boolean isRequired = newest.featureVersion() >= FeatureVersion.CATALOG_BEFORE_ROWS;
-        view.storedCatalogVersion().publishVersion(isRequired ? storedVersion : Long.MAX_VALUE);
-    }
-
     void saveSchema() {
         if (member == null || exchange == null) {
             return;
@@ -100,7 +94,7 @@ final class SchemaRecorder {
         // The feed publishes a catalog before the first cut that has it.
         Cut cut = member.clusterView().latestCut();
         Catalog catalog = exchange.getNewestCatalog();
-        publishStoredVersion(member.clusterView(), catalog);
+        member.clusterView().storedCatalogVersion().publishVersion(stored == null ? 0 : stored.catalog().version());
         if (isWriting) {
             return;
         }

@@ -34,7 +34,7 @@ public final class FeatureVersion {
     /** The controller sends its sequence counters to the shard nodes. */
     public static final int SEQUENCE_CHECKPOINTS = 2;
 
-    /** A shard replica stores rows only after their catalog, which its node may fetch from any peer. */
+    /** Every node stores rows only after their catalog, and answers requests for the catalog alone. */
     public static final int CATALOG_BEFORE_ROWS = 2;
 
     /** The jsonb functions apply the limits on depth and keys to their results instead of their arguments. */

@@ -1,5 +1,8 @@
 package io.lockstep.testing.simulator;
 
+import io.lockstep.runtime.Address;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.lockstep.sql.catalog.FeatureVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.Service;
@@ -195,16 +198,17 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
         assertThat(countChecks(session)).isZero();
     }
 
-    @Test
-    void survivorThatGotRowsButNoMetadataReadsThem() {
-        startCluster(4, DEFAULT_SETTINGS, id -> id == 2 ? List.of(Role.CONTROLLER) : List.of(Role.values()));
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void survivorThatGotRowsButNoMetadataReadsThem(int featureVersion) {
+        startWithOneControllerNode(featureVersion);
         ScriptedSession session = openSession(0);
         session.execute("CREATE TABLE orders (id int PRIMARY KEY)", "INSERT INTO orders VALUES (1)");
         simulation.node(2).crash();
         simulation
                 .network()
                 .setInterceptor((sender, destination, message) ->
-                        List.of(sender, destination).contains(Service.CLUSTER_FEED.addressOn(DATA_NODE_ID))
+                        isFeedBlocked(sender, destination, /* allowsPeers= */ featureVersion == 1)
                                 ? null
                                 : message);
         runForSeconds(10);
@@ -219,9 +223,9 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
 
     /** Without the catalog, the survivor must lack the rows too, whether it leads their shard or follows. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void indexMatchesTheRowsOfASurvivorThatGotNoCatalog(boolean canFetchCatalog) {
-        startCluster(4, DEFAULT_SETTINGS, id -> id == 2 ? List.of(Role.CONTROLLER) : List.of(Role.values()));
+    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+    void indexMatchesTheRowsOfASurvivorThatGotNoCatalog(int featureVersion, boolean canFetchCatalog) {
+        startWithOneControllerNode(featureVersion);
         ScriptedSession session = openSession(0);
         session.execute(
                 "SET lockstep.atomicity = 'per_key'",
@@ -230,7 +234,7 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
                 "INSERT INTO lines SELECT k, 1, 10 FROM generate_series(1, 20) k");
         simulation.node(2).crash();
         simulation.network().setInterceptor((sender, destination, message) -> {
-            boolean isDropped = List.of(sender, destination).contains(Service.CLUSTER_FEED.addressOn(DATA_NODE_ID))
+            boolean isDropped = isFeedBlocked(sender, destination, canFetchCatalog && featureVersion == 1)
                     || (!canFetchCatalog && destination.equals(Service.CONTROLLER.addressOn(DATA_NODE_ID)));
             return isDropped ? null : message;
         });
@@ -288,6 +292,14 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
         }
     }
 
+    /** Under feature version 1, a node fetches the catalog through the feed of a peer. */
+    private static boolean isFeedBlocked(Address sender, Address destination, boolean allowsPeers) {
+        List<Address> addresses = List.of(sender, destination);
+        boolean isBetweenPeers =
+                addresses.stream().allMatch(address -> address.equals(Service.CLUSTER_FEED.addressOn(address.nodeId())));
+        return addresses.contains(Service.CLUSTER_FEED.addressOn(DATA_NODE_ID)) && !(allowsPeers && isBetweenPeers);
+    }
+
     private static int countChecks(ScriptedSession session) {
         return session.queryInt("SELECT count(*) FROM pg_constraint WHERE contype = 'c'");
     }
@@ -298,6 +310,18 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
         simulation.node(2).crash();
         runForSeconds(30);
         return session;
+    }
+
+    /** Node 2 has only the controller's role. All nodes support the latest version, as after a rolling restart. */
+    private void startWithOneControllerNode(int featureVersion) {
+        createCluster(4, DEFAULT_SETTINGS, id -> id == 2 ? List.of(Role.CONTROLLER) : List.of(Role.values()));
+        if (featureVersion < FeatureVersion.LATEST) {
+            cluster.setFeatureVersions(new VersionRange(featureVersion, featureVersion));
+            cluster.startNodesAndWait();
+            cluster.nodeIds().forEach(id -> simulation.node(id).kill());
+            cluster.setFeatureVersions(FeatureVersion.SUPPORTED);
+        }
+        cluster.startNodesAndWait();
     }
 
     private ScriptedSession startWithOneDataNode(String... statements) {
