@@ -35,14 +35,33 @@ replacing or removing it always ends it. The error names it.
 - If most shard nodes crash together, removing only some of them may no longer be enough for schema changes. The same can happen if
   they crash one by one, and the controller's leader changes with the last: a new leader does not know which leases have expired.
 
+## Second fix
+
+The removed or replaced process itself could still serve, and a successor with a copy of the data directory counted as a restart. The controller
+cannot wait for such a process, which may be dead. So the process must be unable to collect a majority that the controller does not wait for:
+
+| Its majority contains | Why no schema change returns beside it |
+| --- | --- |
+| A member whose `retiredVoteCount` is set | The first fix |
+| A member whose count was cleared because it had long been down | New: a node counts no vote of a node that is down or suspended in its own metadata. Every lease holder has the cut that says so |
+| Only removed or replaced processes, such as drained nodes | New: the majority must include a majority of some shard's voters and target voters. That shard can neither move nor adopt a schema without one of them |
+
+A start at another address now counts as a replacement, unless the predecessor had shut down. That had been rejected for its cost, but the cost
+arises only while a further member is down without having shut down, and the error names that member.
+
+It costs this:
+
+- Without a controller, a majority of the shard nodes in which no shard has a majority no longer serves views. Nor does one that needs a node which
+  was down or suspended when the controller failed.
+- If a crashed shard node restarts at another address while another member has crashed too, schema changes can fail with `08007` until that member is
+  started, replaced or removed.
+
 ## What remains
 
-- The removed or replaced process itself can serve, if it missed the upgrade or is cut off with a majority of the shard nodes that it
-  knows. The controller cannot tell it from a dead one, and waiting for it would block schema changes for good after a machine is lost.
-  `removedProcessRefusesReads` is the expected failure.
-- A successor that starts with a copy of the data directory counts as a restart. Counting every change of address as a replacement
-  was rejected by reasoning: where each restart changes the address, a restart of two of three nodes would block schema changes.
-  `changeWaitsForANodeWhoseMajorityWasReplacedByACopy` is the expected failure.
+- A process that missed the upgrade serves without a lease, as version 1 requires, and its removal or replacement has to end the wait for it.
+  `replacedProcessThatMissedTheUpgradeRefusesReads` is the expected failure.
+- A copy of the data directory at the same address sends what a restart sends. An inode number would not expose a copied volume. Counting every restart after
+  a crash as a replacement would block schema changes after ordinary faults. `changeWaitsForANodeWhoseMajorityWasReplacedByACopyAtTheSameAddress` is the expected failure.
 
 ## Test
 
@@ -52,3 +71,5 @@ ones require that the change does not return while the node answers. Further cas
 
 On real processes behind proxies, the `DROP` returned beside a stale node in both cases before the fix, and now fails with `08007`. Schema
 changes took at most 3.4 s after a replacement, a drain and removal, the removal of two dead nodes and a forced recovery, all beside a dead gateway.
+
+`removedProcessRefusesReads`, `removedMajorityOfShardNodesRefusesReads` and `changeWaitsForANodeWhoseMajorityWasReplacedByACopy` failed before the second fix.

@@ -109,11 +109,13 @@ public final class ServingLease {
     private boolean isEligible() {
         ClusterMetadata metadata = view.metadata();
         ClusterNode node = metadata.nodes().get(nodeId);
-        return isRequired(metadata)
-                && node != null
-                && node.incarnation() == view.incarnation()
-                && node.isLive()
-                && !node.isLeaseSuspended();
+        return isRequired(metadata) && node != null && node.incarnation() == view.incarnation() && mayVote(nodeId);
+    }
+
+    /** The controller stops accounting for the vote of a node once every lease holder knows that it is down or suspended. */
+    private boolean mayVote(int voterId) {
+        ClusterNode node = view.metadata().nodes().get(voterId);
+        return node != null && node.isLive() && !node.isLeaseSuspended();
     }
 
     private void requestRenewal() {
@@ -164,10 +166,23 @@ public final class ServingLease {
         view.setLeaseExpiryNanos(expiryNanos);
     }
 
+    /** The majority must include that of some shard. Otherwise all its nodes could be removed or replaced while it is cut off. */
     private long computeMajorityExpiryNanos() {
         confirmationNanosByNodeId.put(nodeId, loop.nowNanos());
-        long[] confirmationNanos = listShardNodeIds().stream()
-                .mapToLong(id -> confirmationNanosByNodeId.getOrDefault(id, NO_LEASE))
+        long nodeMajorityNanos = computeQuorumExpiryNanos(listShardNodeIds());
+        if (nodeMajorityNanos <= expiryNanos) {
+            return NO_LEASE;
+        }
+        long shardMajorityNanos = view.metadata().shards().stream()
+                .mapToLong(shard -> Math.min(
+                        computeQuorumExpiryNanos(shard.voters()), computeQuorumExpiryNanos(shard.targetVoters())))
+                .reduce(NO_LEASE, Math::max);
+        return Math.min(nodeMajorityNanos, shardMajorityNanos);
+    }
+
+    private long computeQuorumExpiryNanos(List<Integer> voterIds) {
+        long[] confirmationNanos = voterIds.stream()
+                .mapToLong(id -> mayVote(id) ? confirmationNanosByNodeId.getOrDefault(id, NO_LEASE) : NO_LEASE)
                 .sorted()
                 .toArray();
         return confirmationNanos.length == 0

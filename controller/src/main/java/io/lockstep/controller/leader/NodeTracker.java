@@ -110,9 +110,8 @@ public final class NodeTracker {
         if (existing != null && existing.incarnation() == join.incarnation()) {
             return true;
         }
-        if (existing != null
-                && existing.isLive()
-                && !existing.descriptor().peerAddress().equals(descriptor.peerAddress())) {
+        boolean hasMoved = existing != null && !existing.descriptor().peerAddress().equals(descriptor.peerAddress());
+        if (hasMoved && isLive(descriptor.nodeId())) {
             return false;
         }
         LOG.info(
@@ -120,9 +119,8 @@ public final class NodeTracker {
                 descriptor.nodeId(),
                 descriptor.peerAddress(),
                 descriptor.roles());
-        // A process with its predecessor's data directory has outlived it. One with an empty directory may be on
-        // another machine.
-        if (existing != null && join.clusterId() == 0) {
+        // A process with its predecessor's data directory and address has outlived it. Any other may be on another machine.
+        if (existing != null && (hasMoved || join.clusterId() == 0)) {
             metadata.retireProcess(existing, /* hasSuccessor= */ true);
         }
         boolean isNew = descriptor.roles().contains(Role.SHARD)

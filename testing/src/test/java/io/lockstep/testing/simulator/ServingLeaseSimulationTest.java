@@ -320,7 +320,8 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
         runForSeconds(5);
         openSession(4).execute("ALTER SYSTEM SET remove_node = 6", "ALTER SYSTEM SET remove_node = 7");
 
-        assertChangeWaitsForNode3();
+        // These three nodes are a majority of no shard.
+        assertChangeWaitsForNode3(REFUSAL);
     }
 
     @Test
@@ -389,8 +390,22 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
         assertThat(session.query(READ)).isEqualTo(REFUSAL);
         String result = removedSession.query("SELECT count(*) FROM pg_class WHERE relname = 'price_list'");
 
-        knownBug.expectFailure("but was: \"1\"");
         assertThat(result).isEqualTo(REFUSAL);
+    }
+
+    @Test
+    void removedMajorityOfShardNodesRefusesReads() {
+        List<Integer> removedIds = List.of(6, 7, 8, 9);
+        addDrainedNodes(removedIds);
+        ScriptedSession removedSession = openSession(6);
+        removedSession.execute(READ);
+        simulation.network().partition(removedIds, List.of(0, 1, 2, 3, 4, 5));
+        runForSeconds(5);
+        removedIds.forEach(id -> session.execute("ALTER SYSTEM SET remove_node = " + id));
+        session.execute("DROP MATERIALIZED VIEW price_list");
+
+        assertThat(removedSession.query("SELECT count(*) FROM pg_class WHERE relname = 'price_list'"))
+                .isEqualTo(REFUSAL);
     }
 
     private static boolean endsProvisionalChanges(Message message) {
@@ -404,6 +419,14 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
     @Test
     void changeWaitsForANodeWhoseMajorityWasReplacedByACopy() {
         replaceNodeBesideNode3(simulation.node(5).captureStorage());
+
+        assertChangeWaitsForNode3();
+    }
+
+    @Test
+    void changeWaitsForANodeWhoseMajorityWasReplacedByACopyAtTheSameAddress() {
+        cluster.useStableAddresses();
+        replaceNodeBesideNode3(simulation.node(5).captureStorage());
         ScriptedSession admin = openSession(4);
         admin.sendQuery("DROP MATERIALIZED VIEW price_list");
         runForSeconds(8);
@@ -411,6 +434,22 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
 
         knownBug.expectFailure("the change has returned");
         assertThat(admin.hasResponse()).as("the change has returned").isFalse();
+    }
+
+    @Test
+    void replacedProcessThatMissedTheUpgradeRefusesReads() {
+        prepareUpgrade();
+        isolateNode(3);
+        ScriptedSession admin = openSession(4);
+        assertThat(admin.query(UPGRADE)).isEqualTo("ERROR 08007");
+        simulation.replaceNode(3);
+        simulation.network().heal();
+        cluster.startNodesAndWait();
+        admin.execute("DROP MATERIALIZED VIEW price_list");
+        String result = session.query("SELECT count(*) FROM pg_class WHERE relname = 'price_list'");
+
+        knownBug.expectFailure("but was: \"1\"");
+        assertThat(result).isEqualTo(REFUSAL);
     }
 
     /** Replaces node 5, whose old process keeps running and reaches only node 3. */
@@ -438,18 +477,26 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
     }
 
     private void addDrainedNodes() {
-        List.of(6, 7).forEach(cluster::addEmptyNode);
+        addDrainedNodes(List.of(6, 7));
+    }
+
+    private void addDrainedNodes(List<Integer> nodeIds) {
+        nodeIds.forEach(cluster::addEmptyNode);
         cluster.startNodesAndWait();
-        session.execute("ALTER SYSTEM SET drain_node = 6", "ALTER SYSTEM SET drain_node = 7");
+        nodeIds.forEach(id -> session.execute("ALTER SYSTEM SET drain_node = " + id));
         runForSeconds(30);
     }
 
     /** Node 3 cannot know that it is outdated, so the change must not return while that node answers. */
     private void assertChangeWaitsForNode3() {
+        assertChangeWaitsForNode3("100");
+    }
+
+    private void assertChangeWaitsForNode3(String expectedReadResult) {
         ScriptedSession admin = openSession(4);
         admin.sendQuery("DROP MATERIALIZED VIEW price_list");
         runForSeconds(8);
-        assertThat(session.execute(READ)).isEqualTo("100");
+        assertThat(session.query(READ)).isEqualTo(expectedReadResult);
         assertThat(admin.hasResponse()).isFalse();
 
         simulation.network().heal();
