@@ -13,7 +13,8 @@ A statement or login needs a lease, checked after the request has arrived (`Serv
 Each grant names its sender's latest cut, and counts only once the node has that cut and is live in its own metadata. It has three sources:
 
 1. The controller's leader, after a ReadIndex.
-2. Any node, which passes on the rest of its own lease. So leases follow the relay tree, and the leader serves at most 25 nodes.
+2. Any node, which passes on the rest of its own lease. So leases follow the relay tree, and the leader serves at most 25 nodes,
+   [plus those with shards](hand-over-behind-a-relay.md).
 3. A majority of the shard nodes, asked only when renewals fail. A node that lacks a peer's cuts fetches them from it.
 
 Let t be a time at which some node of every such majority has cut c. Every lease that is requested after t gives its holder c, so

@@ -80,6 +80,7 @@ final class ClusterFeed {
         this.nextCatchUpNanos = loop.nowNanos();
         registerAddresses(view.metadata().nodes().values(), view.metadata().version());
         updateParents();
+        updateCommitReporting();
         scheduleHeartbeat(0);
     }
 
@@ -148,6 +149,7 @@ final class ClusterFeed {
     private void publishMetadata(ClusterMetadata metadata, List<MetadataDelta> deltas) {
         ClusterMetadata previous = view.metadata();
         view.publishMetadata(metadata);
+        updateCommitReporting();
         List<Long> addedIds = deltas.stream()
                 .flatMap(delta -> delta.dataflows().stream())
                 .filter(dataflow -> !previous.dataflows().containsKey(dataflow.id())
@@ -205,6 +207,13 @@ final class ClusterFeed {
                 new RelayTree(view.metadata()).listParents(endpoint.address().nodeId()));
     }
 
+    /** The lease requests test the direct link, so it is not required without them. */
+    private void updateCommitReporting() {
+        ClusterMetadata metadata = view.metadata();
+        upstream.setReportsCommits(ServingLease.isRequired(metadata)
+                && metadata.listShardHostIds().contains(endpoint.address().nodeId()));
+    }
+
     private void scheduleHeartbeat(long delayNanos) {
         heartbeatTimer.cancel();
         heartbeatTimer = loop.schedule(delayNanos, this::sendHeartbeats);
@@ -224,16 +233,18 @@ final class ClusterFeed {
     }
 
     private void sendHeartbeats() {
-        enqueueStatus(createStatus());
+        if (upstream.mayRelayOwnStatus()) {
+            enqueueStatus(createStatus());
+        } else {
+            List<NodeStatus> ownStatus = List.of(createStatus());
+            listControllerAddresses().forEach(address -> sendHeartbeat(address, ownStatus));
+        }
         List<NodeStatus> statuses = List.copyOf(unsentStatuses.values());
         unsentStatuses.clear();
         Address healthyParent = upstream.findHealthyParent();
         Set<Address> destinations = new LinkedHashSet<>(upstream.parentAddresses());
         if (healthyParent == null) {
-            view.metadata()
-                    .controller()
-                    .hostNodeIds()
-                    .forEach(id -> destinations.add(Service.CONTROLLER.addressOn(id)));
+            destinations.addAll(listControllerAddresses());
         }
         for (Address destination : destinations) {
             sendHeartbeat(
@@ -243,6 +254,10 @@ final class ClusterFeed {
         // DDL waits for statuses, so they are frequent just after a schema change and then back off.
         long delayNanos = (loop.nowNanos() - schemaChangeNanos) / 3;
         scheduleHeartbeat(Math.clamp(delayNanos, MIN_HEARTBEAT_INTERVAL_NANOS, HEARTBEAT_INTERVAL_NANOS));
+    }
+
+    private List<Address> listControllerAddresses() {
+        return view.metadata().controller().hostNodeIds().stream().map(Service.CONTROLLER::addressOn).toList();
     }
 
     private void sendHeartbeat(Address destination, List<NodeStatus> statuses) {

@@ -91,6 +91,9 @@ public final class ServingLease {
         if (grant.request().incarnation() != view.incarnation()) {
             return;
         }
+        if (!isPeer(sender)) {
+            upstream.recordDirectContact();
+        }
         pendingGrants.add(new PendingGrant(sender, grant));
         applyGrants();
         // A leader that has failed may have sent its last cuts to only some nodes.
@@ -126,8 +129,10 @@ public final class ServingLease {
         mayFetchUpdate = true;
         LeaseRequest request = new LeaseRequest(view.incarnation(), nowNanos);
         upstream.parentAddresses().forEach(parent -> endpoint.send(parent, request));
-        boolean isRelayed = upstream.parentAddresses().stream().anyMatch(ServingLease::isPeer);
-        boolean isExpiring = expiryNanos < nowNanos + (isRelayed ? RELAYED_FALLBACK_NANOS : FIRST_LEVEL_FALLBACK_NANOS);
+        if (upstream.needsDirectContact()) {
+            endpoint.send(Service.CONTROLLER.addressOn(view.metadata().controller().leaderId()), request);
+        }
+        boolean isExpiring = expiryNanos < nowNanos + (upstream.isRelayed() ? RELAYED_FALLBACK_NANOS : FIRST_LEVEL_FALLBACK_NANOS);
         // A node that has just joined or returned has contact with its parents.
         if (isExpiring && wasEligible) {
             listShardNodeIds().stream()

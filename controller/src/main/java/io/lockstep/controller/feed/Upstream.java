@@ -22,6 +22,8 @@ final class Upstream {
     private final EventLoop loop;
     private Map<Address, Parent> parents = new LinkedHashMap<>();
     private long controllerContactNanos;
+    private long directContactNanos;
+    private boolean reportsCommits;
 
     Upstream(EventLoop loop) {
         this.loop = loop;
@@ -39,6 +41,35 @@ final class Upstream {
             parents.put(address, previous.getOrDefault(address, new Parent(controllerContactNanos)));
         }
         return !previous.keySet().equals(parents.keySet());
+    }
+
+    /** Sets whether this node may have commits to report, which no relay forwards. */
+    void setReportsCommits(boolean value) {
+        if (value && !reportsCommits) {
+            recordDirectContact();
+        }
+        reportsCommits = value;
+    }
+
+    boolean isRelayed() {
+        return parents.size() > 1;
+    }
+
+    boolean needsDirectContact() {
+        return reportsCommits && isRelayed();
+    }
+
+    void recordDirectContact() {
+        directContactNanos = loop.nowNanos();
+    }
+
+    /** Without a direct link that it needs, a node must count as down, so that its shards get other leaders. */
+    boolean mayRelayOwnStatus() {
+        return !hasDirectContactTimedOut(STALE_NANOS);
+    }
+
+    private boolean hasDirectContactTimedOut(long timeoutNanos) {
+        return needsDirectContact() && loop.nowNanos() - directContactNanos >= timeoutNanos;
     }
 
     Set<Address> parentAddresses() {
@@ -74,7 +105,7 @@ final class Upstream {
     }
 
     boolean isConnected() {
-        return getAgeNanos() < DISCONNECTED_NANOS;
+        return getAgeNanos() < DISCONNECTED_NANOS && !hasDirectContactTimedOut(DISCONNECTED_NANOS);
     }
 
     private static final class Parent {
