@@ -1,9 +1,8 @@
 package io.lockstep.controller;
 
-import io.lockstep.sql.catalog.FeatureVersion;
-import io.lockstep.controller.feed.FeedMessage;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.runtime.Address;
@@ -11,6 +10,7 @@ import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;

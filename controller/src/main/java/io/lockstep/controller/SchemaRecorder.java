@@ -8,12 +8,10 @@ import io.lockstep.controller.feed.ClusterMember;
 import io.lockstep.controller.state.SchemaStore;
 import io.lockstep.controller.state.SequenceCheckpoint;
 import io.lockstep.controller.state.StoredSchema;
-import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.sql.catalog.Catalog;
-import io.lockstep.sql.catalog.FeatureVersion;
 import java.io.IOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +92,9 @@ final class SchemaRecorder {
         // The feed publishes a catalog before the first cut that has it.
         Cut cut = member.clusterView().latestCut();
         Catalog catalog = exchange.getNewestCatalog();
-        member.clusterView().storedCatalogVersion().publishVersion(stored == null ? 0 : stored.catalog().version());
+        member.clusterView()
+                .storedCatalogVersion()
+                .publishVersion(stored == null ? 0 : stored.catalog().version());
         if (isWriting) {
             return;
         }

@@ -257,7 +257,9 @@ final class ClusterFeed {
     }
 
     private List<Address> listControllerAddresses() {
-        return view.metadata().controller().hostNodeIds().stream().map(Service.CONTROLLER::addressOn).toList();
+        return view.metadata().controller().hostNodeIds().stream()
+                .map(Service.CONTROLLER::addressOn)
+                .toList();
     }
 
     private void sendHeartbeat(Address destination, List<NodeStatus> statuses) {

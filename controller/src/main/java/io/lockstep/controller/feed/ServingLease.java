@@ -130,9 +130,11 @@ public final class ServingLease {
         LeaseRequest request = new LeaseRequest(view.incarnation(), nowNanos);
         upstream.parentAddresses().forEach(parent -> endpoint.send(parent, request));
         if (upstream.needsDirectContact()) {
-            endpoint.send(Service.CONTROLLER.addressOn(view.metadata().controller().leaderId()), request);
+            endpoint.send(
+                    Service.CONTROLLER.addressOn(view.metadata().controller().leaderId()), request);
         }
-        boolean isExpiring = expiryNanos < nowNanos + (upstream.isRelayed() ? RELAYED_FALLBACK_NANOS : FIRST_LEVEL_FALLBACK_NANOS);
+        boolean isExpiring =
+                expiryNanos < nowNanos + (upstream.isRelayed() ? RELAYED_FALLBACK_NANOS : FIRST_LEVEL_FALLBACK_NANOS);
         // A node that has just joined or returned has contact with its parents.
         if (isExpiring && wasEligible) {
             listShardNodeIds().stream()

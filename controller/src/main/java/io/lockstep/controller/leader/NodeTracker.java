@@ -110,7 +110,8 @@ public final class NodeTracker {
         if (existing != null && existing.incarnation() == join.incarnation()) {
             return true;
         }
-        boolean hasMoved = existing != null && !existing.descriptor().peerAddress().equals(descriptor.peerAddress());
+        boolean hasMoved =
+                existing != null && !existing.descriptor().peerAddress().equals(descriptor.peerAddress());
         if (hasMoved && isLive(descriptor.nodeId())) {
             return false;
         }
@@ -119,7 +120,8 @@ public final class NodeTracker {
                 descriptor.nodeId(),
                 descriptor.peerAddress(),
                 descriptor.roles());
-        // A process with its predecessor's data directory and address has outlived it. Any other may be on another machine.
+        // A process with its predecessor's data directory and address has outlived it. Any other may be on another
+        // machine.
         if (existing != null && (hasMoved || join.clusterId() == 0)) {
             metadata.retireProcess(existing, /* hasSuccessor= */ true);
         }

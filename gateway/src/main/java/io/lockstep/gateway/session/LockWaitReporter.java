@@ -1,15 +1,12 @@
 package io.lockstep.gateway.session;
 
-import io.lockstep.protocol.cluster.ClusterMetadata;
-import io.lockstep.protocol.cluster.ClusterView;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ImmutableSet;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.runtime.Cancellable;
@@ -18,6 +15,9 @@ import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.type.DateTimes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -107,7 +107,9 @@ final class LockWaitReporter implements Cancellable {
         ClusterMetadata metadata = cluster.metadata();
         return Stream.concat(
                         cluster.isConnected() ? Stream.of(metadata.controller().leaderId()) : Stream.empty(),
-                        metadata.listShardHostIds().stream().filter(metadata::isLive).sorted())
+                        metadata.listShardHostIds().stream()
+                                .filter(metadata::isLive)
+                                .sorted())
                 .distinct()
                 .toList();
     }

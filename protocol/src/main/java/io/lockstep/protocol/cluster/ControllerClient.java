@@ -1,6 +1,5 @@
 package io.lockstep.protocol.cluster;
 
-import java.util.function.IntSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -185,7 +185,8 @@ public final class ControllerClient {
     }
 
     /** Sends {@code report} to {@code nodeId} once, because a retry would repeat outdated locks. */
-    public LoopFuture<ControllerMessage.LockWaitStatus> reportLockWait(int nodeId, ControllerMessage.ReportLockWait report) {
+    public LoopFuture<ControllerMessage.LockWaitStatus> reportLockWait(
+            int nodeId, ControllerMessage.ReportLockWait report) {
         return call(() -> nodeId, report, 0);
     }
 
@@ -245,7 +246,8 @@ public final class ControllerClient {
         return call(() -> cluster.metadata().controller().leaderId(), request, timeoutNanos);
     }
 
-    private <R extends Message> LoopFuture<R> call(IntSupplier recipientId, ControllerMessage.Request<R> request, long timeoutNanos) {
+    private <R extends Message> LoopFuture<R> call(
+            IntSupplier recipientId, ControllerMessage.Request<R> request, long timeoutNanos) {
         Call<R> call = new Call<>(recipientId, request, timeoutNanos);
         call.send();
         return call.result;

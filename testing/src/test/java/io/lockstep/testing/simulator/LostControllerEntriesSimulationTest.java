@@ -1,18 +1,17 @@
 package io.lockstep.testing.simulator;
 
-import io.lockstep.runtime.Address;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.lockstep.sql.catalog.FeatureVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.runtime.Address;
 import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.simulation.SimulatedNetwork;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.FeatureVersion;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -22,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A forced recovery continues from a controller log and from shard logs that end at different schema versions. */
@@ -208,9 +208,7 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
         simulation
                 .network()
                 .setInterceptor((sender, destination, message) ->
-                        isFeedBlocked(sender, destination, /* allowsPeers= */ featureVersion == 1)
-                                ? null
-                                : message);
+                        isFeedBlocked(sender, destination, /* allowsPeers= */ featureVersion == 1) ? null : message);
         runForSeconds(10);
         // It takes effect, but times out if that node leads a shard.
         session.query("TRUNCATE orders");
@@ -295,8 +293,8 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
     /** Under feature version 1, a node fetches the catalog through the feed of a peer. */
     private static boolean isFeedBlocked(Address sender, Address destination, boolean allowsPeers) {
         List<Address> addresses = List.of(sender, destination);
-        boolean isBetweenPeers =
-                addresses.stream().allMatch(address -> address.equals(Service.CLUSTER_FEED.addressOn(address.nodeId())));
+        boolean isBetweenPeers = addresses.stream()
+                .allMatch(address -> address.equals(Service.CLUSTER_FEED.addressOn(address.nodeId())));
         return addresses.contains(Service.CLUSTER_FEED.addressOn(DATA_NODE_ID)) && !(allowsPeers && isBetweenPeers);
     }
 

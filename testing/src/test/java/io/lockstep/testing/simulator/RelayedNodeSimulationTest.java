@@ -1,10 +1,10 @@
 package io.lockstep.testing.simulator;
 
-import java.util.ArrayList;
-import io.lockstep.controller.feed.FeedMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.protocol.cluster.Role;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -321,6 +321,7 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
         openSession(4).execute("ALTER SYSTEM SET remove_node = 6", "ALTER SYSTEM SET remove_node = 7");
 
         // These three nodes are a majority of no shard.
+        session.execute("SET lockstep.wait_timeout = '1ms'");
         assertChangeWaitsForNode3(REFUSAL);
     }
 
