@@ -1,5 +1,6 @@
 package io.lockstep.controller.state;
 
+import com.google.common.collect.Streams;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.sql.catalog.Catalog;
@@ -101,10 +102,16 @@ final class CatalogRecovery {
             if (!schema.isSuperseded()
                     || StoredSchema.isPinned(catalog, table.id())
                     || StoredSchema.isPinned(schema.stored().catalog(), table.id())) {
-                result = CatalogUndo.removeAddedConstraints(includeReboundChecks(checked, table), table, result);
+                boolean isRebound = schema.stored().catalog().featureVersion() != catalog.featureVersion() || hasWiderColumn(checked, table);
+                result = CatalogUndo.removeAddedConstraints(isRebound ? includeReboundChecks(checked, table) : checked, table, result);
             }
         }
         return result;
+    }
+
+    private static boolean hasWiderColumn(Table checked, Table current) {
+        return Streams.zip(checked.columns().stream(), current.columns().stream(), (before, after) -> before.type().equals(after.type()))
+                .anyMatch(isEqual -> !isEqual);
     }
 
     /** An upgrade or a wider column type binds a check again, which changes its condition and still admits the same rows. */
@@ -112,7 +119,7 @@ final class CatalogRecovery {
         List<CheckConstraint> checks = new ArrayList<>(checked.checks());
         current.checks().stream()
                 .filter(check -> check.source() != null
-                        && checked.checks().stream().anyMatch(other -> Objects.equals(other.source(), check.source())))
+                        && checked.checks().stream().anyMatch(other -> other.name().equals(check.name()) && Objects.equals(other.source(), check.source())))
                 .forEach(checks::add);
         return new Table(
                 checked.id(),

@@ -139,6 +139,32 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"is_recent", "is_new"})
+    void checkThatWasDefinedAgainInAnotherTimeZoneIsRemoved(String newName) {
+        startCluster(4, DEFAULT_SETTINGS, id -> id == 2 ? List.of(Role.CONTROLLER) : List.of(Role.values()));
+        ScriptedSession session = openSession(0);
+        String addition = "ALTER TABLE events ADD CONSTRAINT %s CHECK (at >= '2024-01-01')";
+        session.execute(
+                "SET TimeZone = 'Asia/Tokyo'",
+                "CREATE TABLE events (id int PRIMARY KEY, at timestamptz)",
+                addition.formatted("is_recent"),
+                "INSERT INTO events VALUES (1, '2024-01-01')");
+        runForSeconds(5);
+        simulation.node(DATA_NODE_ID).crash();
+        runForSeconds(10);
+        session.execute(
+                "SET TimeZone = 'UTC'",
+                "DELETE FROM events WHERE id = 1",
+                "ALTER TABLE events DROP CONSTRAINT is_recent",
+                addition.formatted(newName));
+        runForSeconds(5);
+        session = forceRecovery();
+
+        assertThat(session.queryInt("SELECT count(*) FROM events")).isEqualTo(1);
+        assertThat(countChecks(session)).isZero();
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void constraintStaysOnlyIfTheReplicasOfALiveSurvivorHaveItsDeletions(boolean isLinkCut) {
         startCluster(6, DEFAULT_SETTINGS, id -> id < 3 ? List.of(Role.CONTROLLER) : DATA_ROLES);
