@@ -18,6 +18,12 @@ class PartialCommitsTest {
         assertThat(described.hint()).isEqualTo("Nothing else has committed, or will commit.");
     }
 
+    @Test
+    void unknownOutcomeIsNotReportedAsFinal() {
+        SqlError unknown = new SqlError(SqlState.TRANSACTION_RESOLUTION_UNKNOWN, "no reply");
+        assertThat(PartialCommits.describe(unknown, "5 rows").hint()).isNull();
+    }
+
     @ParameterizedTest
     @CsvSource({
         "53200, 08007",
