@@ -102,15 +102,20 @@ final class CatalogRecovery {
             if (!schema.isSuperseded()
                     || StoredSchema.isPinned(catalog, table.id())
                     || StoredSchema.isPinned(schema.stored().catalog(), table.id())) {
-                boolean isRebound = schema.stored().catalog().featureVersion() != catalog.featureVersion() || hasWiderColumn(checked, table);
-                result = CatalogUndo.removeAddedConstraints(isRebound ? includeReboundChecks(checked, table) : checked, table, result);
+                boolean isRebound = schema.stored().catalog().featureVersion() != catalog.featureVersion()
+                        || hasWiderColumn(checked, table);
+                result = CatalogUndo.removeAddedConstraints(
+                        isRebound ? includeReboundChecks(checked, table) : checked, table, result);
             }
         }
         return result;
     }
 
     private static boolean hasWiderColumn(Table checked, Table current) {
-        return Streams.zip(checked.columns().stream(), current.columns().stream(), (before, after) -> before.type().equals(after.type()))
+        return Streams.zip(
+                        checked.columns().stream(),
+                        current.columns().stream(),
+                        (before, after) -> before.type().equals(after.type()))
                 .anyMatch(isEqual -> !isEqual);
     }
 
@@ -119,7 +124,9 @@ final class CatalogRecovery {
         List<CheckConstraint> checks = new ArrayList<>(checked.checks());
         current.checks().stream()
                 .filter(check -> check.source() != null
-                        && checked.checks().stream().anyMatch(other -> other.name().equals(check.name()) && Objects.equals(other.source(), check.source())))
+                        && checked.checks().stream()
+                                .anyMatch(other -> other.name().equals(check.name())
+                                        && Objects.equals(other.source(), check.source())))
                 .forEach(checks::add);
         return new Table(
                 checked.id(),

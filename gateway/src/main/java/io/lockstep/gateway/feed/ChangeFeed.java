@@ -84,6 +84,10 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
 
     /** Starts a feed of a relation of {@code catalog}. A cut must already cover the session's token. */
     public ChangeFeed(Session session, Catalog catalog, Command.Subscribe command) {
+        if (command.afterCut() != null && command.afterCut() <= NO_CUT) {
+            throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "cut " + command.afterCut() + " does not exist")
+                    .withHint(SNAPSHOT_HINT);
+        }
         this.session = session;
         this.command = command;
         lane = session.lane();

@@ -131,6 +131,16 @@ class ChangeFeedIT {
     }
 
     @Test
+    void negativeCutIsRefused() {
+        assertThatThrownBy(() -> {
+                    try (var feed = new FeedReader(0, "stock AFTER -1")) {
+                        feed.readCut();
+                    }
+                })
+                .hasMessageContaining("cut -1 does not exist");
+    }
+
+    @Test
     void truncateEndsTheFeedAndPreventsResumingAcrossIt() throws SQLException {
         try (var feed = new FeedReader(1, "stock")) {
             assertThat(feed.readCut()).isEqualTo(Map.of("(1,2)", 1));
