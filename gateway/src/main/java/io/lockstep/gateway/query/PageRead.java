@@ -141,12 +141,16 @@ public final class PageRead {
         ByteWriter output = session.output();
         int offset = output.size();
         Page page = read.tryRead(request, output);
-        if (page == null) {
-            return read.read(request, session.settings().waitTimeoutNanos());
-        }
+        return page == null
+                ? read.read(request, session.settings().waitTimeoutNanos())
+                : LoopFuture.completedFuture(extractRows(page, output, offset));
+    }
+
+    /** Moves the rows of a local {@code page}, which start at {@code offset} of {@code output}, into the page. */
+    static Page extractRows(Page page, ByteWriter output, int offset) {
         byte[] rows = Arrays.copyOfRange(output.array(), offset, output.size());
         output.setSize(offset);
-        return LoopFuture.completedFuture(new Page(page.cut(), page.rowCount(), rows, page.next()));
+        return new Page(page.cut(), page.rowCount(), rows, page.next());
     }
 
     private LoopFuture<Void> readRange(
@@ -179,11 +183,17 @@ public final class PageRead {
         }
         boolean isCovered = request.isExactCut()
                 || (!session.token().hasPositions() && session.token().isSchemaCurrent(catalogVersion));
-        Page page = isCovered ? read.tryRead(request, session.output()) : null;
+        if (!isCovered) {
+            return new Pager(session, read, catalogVersion, request).run(null);
+        }
+        ByteWriter output = session.output();
+        int offset = output.size();
+        Page page = read.tryRead(request, output);
         if (page != null && page.next() == null) {
             return completeWithPage(session, page);
         }
-        return new Pager(session, read, catalogVersion, request).run(page);
+        return new Pager(session, read, catalogVersion, request)
+                .run(page == null ? null : extractRows(page, output, offset));
     }
 
     private static LoopFuture<Void> completeWithPage(Session session, Page page) {

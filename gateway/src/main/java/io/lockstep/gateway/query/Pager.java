@@ -7,20 +7,29 @@ import io.lockstep.gateway.async.Cancellation;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionToken;
+import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.runtime.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Continues a read that has to wait, go to another node, or return more than one page. A read that needs a later cut waits
  * for the local replica to publish it, and then writes its rows straight to the output like any other local read.
+ *
+ * <p>Small pages are held until the last one, so that the statement can restart if the replicas lose their cut.
  */
 final class Pager {
     /** After this long, the local replica or the token's shard has a fault, and other replicas are asked too. */
     private static final long MAX_LOCAL_WAIT_NANOS = MILLISECONDS.toNanos(100);
+
+    /** As much as the connection's output would buffer before it is sent. */
+    private static final int MAX_HELD_BYTES = 128 << 10;
 
     private final Session session;
     private final PreparedRead read;
@@ -28,6 +37,9 @@ final class Pager {
     private @Nullable ReadRequest nextRequest;
     private @Nullable Cancellable pin;
     private long rowCount;
+    private final List<byte[]> heldRows = new ArrayList<>();
+    private int heldBytes;
+    private boolean hasWrittenRows;
     private long pageStartNanos;
 
     Pager(Session session, PreparedRead read, long catalogVersion, @Nullable ReadRequest request) {
@@ -43,6 +55,7 @@ final class Pager {
         }
         return Futures.repeatWhile(() -> nextRequest != null, this::sendNextPage)
                 .whenComplete((_, _) -> {
+                    releaseHeldRows();
                     if (pin != null) {
                         pin.cancel();
                     }
@@ -92,25 +105,58 @@ final class Pager {
         if (!request.isExactCut() && !token.isSchemaCurrent(catalogVersion)) {
             return token.confirmSchema(catalogVersion).thenCompose(_ -> readPage(mayWaitLocally));
         }
-        Page page = read.tryRead(request, session.output());
+        ByteWriter output = session.output();
+        int offset = output.size();
+        Page page = read.tryRead(request, output);
         if (page == null) {
             return cancellation
                     .awaitOperation(read.read(request, remainingNanos))
                     .thenAccept(this::addPage);
         }
-        addPage(page);
+        boolean isDue = hasWrittenRows || (page.next() == null && heldBytes == 0);
+        addPage(isDue ? page : PageRead.extractRows(page, output, offset));
         return LoopFuture.DONE;
     }
 
     private void addPage(Page page) {
-        session.connection().memory().checkRoom(page.rows().length, "a page of the result");
-        session.connection().output().appendMessages(page.rows(), page.rows().length);
+        if (page.next() == null || !tryHoldRows(page.rows())) {
+            writeRows(page.rows());
+        }
         session.token().addReadCut(page.cut());
         rowCount += page.rowCount();
-        session.recordProgress();
         nextRequest = page.next();
         if (nextRequest != null && pin == null) {
             pin = read.pinCut(nextRequest);
         }
+    }
+
+    private boolean tryHoldRows(byte[] rows) {
+        SessionMemory memory = session.connection().memory();
+        if (hasWrittenRows
+                || heldBytes + rows.length > MAX_HELD_BYTES
+                || memory.isScarce(rows.length)
+                || !memory.tryReserve(rows.length)) {
+            return false;
+        }
+        if (rows.length > 0) {
+            heldRows.add(rows);
+            heldBytes += rows.length;
+        }
+        return true;
+    }
+
+    private void writeRows(byte[] rows) {
+        heldRows.forEach(held -> session.output().writeBytes(held));
+        releaseHeldRows();
+        hasWrittenRows = true;
+        session.recordProgress();
+        session.connection().memory().checkRoom(rows.length, "a page of the result");
+        session.connection().output().appendMessages(rows, rows.length);
+    }
+
+    private void releaseHeldRows() {
+        session.connection().memory().release(heldBytes);
+        heldRows.clear();
+        heldBytes = 0;
     }
 }

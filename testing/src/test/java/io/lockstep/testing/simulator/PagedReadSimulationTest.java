@@ -1,0 +1,60 @@
+package io.lockstep.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.protocol.view.ViewMessage;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.simulation.SimulatedNetwork;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** All replicas of a view restart between two pages of one read, and so lose its cut. */
+class PagedReadSimulationTest extends ScriptedSimulationBase {
+    private ScriptedSession session;
+
+    @BeforeEach
+    void createView() {
+        session = startClusterWithGateway();
+        session.execute(
+                "SET lockstep.wait_timeout = '60s'",
+                "CREATE TABLE orders (customer_id int, id int, PRIMARY KEY (customer_id, id))",
+                "INSERT INTO orders SELECT 1, generate_series(1, 9000)",
+                "CREATE MATERIALIZED VIEW history AS TABLE orders",
+                "CREATE INDEX ON history (customer_id, id)");
+    }
+
+    @Test
+    void smallResultIsReadAgainAtANewerCut() {
+        assertThat(queryAcrossRestart("SELECT id FROM history WHERE customer_id = 1 AND id % 3000 = 0"))
+                .isEqualTo("6000;9000");
+    }
+
+    @Test
+    void resultWhoseRowsWereSentIsNotRepeated() {
+        assertThat(queryAcrossRestart("SELECT id, repeat('x', 100) FROM history WHERE customer_id = 1"))
+                .isEqualTo("ERROR 72000");
+    }
+
+    private String queryAcrossRestart(String sql) {
+        AtomicBoolean hasRequestedSecondPage = new AtomicBoolean();
+        simulation.network().setInterceptor((sender, _, message) -> {
+            if (sender.nodeId() == GATEWAY_ID
+                    && message instanceof RpcEndpoint.Request(long _, ViewMessage.Read read)
+                    && read.request().isExactCut()) {
+                hasRequestedSecondPage.set(true);
+                return null;
+            }
+            return message instanceof ViewMessage.PinCuts ? null : message;
+        });
+        session.sendQuery(sql);
+        simulation.runUntil(hasRequestedSecondPage::get, SimulatedCluster.RECOVERY_TIMEOUT);
+        openSession(0).execute("DELETE FROM orders WHERE customer_id = 1 AND id = 3000");
+        List.of(0, 1, 2).forEach(nodeId -> simulation.node(nodeId).kill());
+        cluster.startNodesAndWait();
+        runForSeconds(3);
+        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
+        return session.awaitResult();
+    }
+}
