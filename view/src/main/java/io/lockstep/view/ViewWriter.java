@@ -60,6 +60,7 @@ final class ViewWriter {
     private List<ReplicaWriter> writers = List.of();
     private boolean isStepScheduled;
     private boolean isPassRequested;
+    private int initializedWriterCount;
     private boolean isPreparingSlab;
     private boolean acceptsFrames = true;
     private volatile List<ReplicaProgress> progress = List.of();
@@ -122,7 +123,10 @@ final class ViewWriter {
                 .map(replica -> {
                     IndexTables tables =
                             published.findTables(new PartitionKey(replica.dataflowId(), replica.partition()));
-                    long appliedCut = tables == null ? ReplicaProgress.NO_CUT : tables.getPublishedCut();
+                    // A build must not be activated before checkUnevictableLimit has seen its initial scan.
+                    long appliedCut = tables == null || replica.appliedCut() == ReplicaProgress.NO_CUT
+                            ? ReplicaProgress.NO_CUT
+                            : tables.getPublishedCut();
                     return new ReplicaProgress(
                             replica.dataflowId(),
                             Role.VIEW,
@@ -152,11 +156,15 @@ final class ViewWriter {
         history.onTick(cluster.latestCut().number(), loop.nowNanos());
         history.setLocalPins(published.listPinnedCuts());
         writers.forEach(ReplicaWriter::onTick);
+        checkUnevictableLimit();
+        prepareSpareSlab();
+        loop.schedule(CutHistory.TICK_NANOS, this::onTick);
+    }
+
+    private void checkUnevictableLimit() {
         memory.onTick(writers);
         requestPass();
         publishStatus();
-        prepareSpareSlab();
-        loop.schedule(CutHistory.TICK_NANOS, this::onTick);
     }
 
     private void prepareSpareSlab() {
@@ -192,6 +200,8 @@ final class ViewWriter {
         published.installOfferedBlocks(memory);
         stepReplicas();
         boolean hasRemovedReplica = false;
+        int previousInitializedCount = initializedWriterCount;
+        initializedWriterCount = 0;
         List<ReplicaWriter> running = new ArrayList<>(writers.size());
         for (ViewReplica replica : replicaSet.getReplicas().values()) {
 
@@ -199,6 +209,7 @@ final class ViewWriter {
             ReplicaWriter writer = replica.findWriter();
             if (writer != null) {
                 running.add(writer);
+                initializedWriterCount += writer.getTables().getPublishedCut() == ReplicaProgress.NO_CUT ? 0 : 1;
             }
         }
         if (!running.equals(writers)) {
@@ -208,6 +219,9 @@ final class ViewWriter {
         publishCommonCut();
         boolean wasStalled = !acceptsFrames;
         acceptsFrames = memory.enforce(writers);
+        if (initializedWriterCount > previousInitializedCount) {
+            checkUnevictableLimit();
+        }
         if (hasRemovedReplica) {
             replicaSet.reconcile();
         }

@@ -84,6 +84,12 @@ public final class DataflowMap extends ForwardingMap<Long, Dataflow> implements 
                 .toList();
     }
 
+    /** Returns whether a build of the index of the {@code active} dataflow is running. */
+    public boolean isBeingReplaced(Dataflow active) {
+        return listByRelation(active.definition().relationId()).stream()
+                .anyMatch(other -> other.state() == Dataflow.State.BUILDING && other.indexId() == active.indexId());
+    }
+
     public static DataflowMap fromEncodedForm(Map<Long, Dataflow> dataflows) {
         return new DataflowMap(dataflows);
     }

@@ -7,10 +7,14 @@ import io.lockstep.view.memory.EpochReclaimer;
 import io.lockstep.view.table.BlockTable;
 import io.lockstep.view.table.LookupTable;
 import io.lockstep.view.table.VersionedTable;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /** Keeps the replicas of a node within their memory: it evicts clean blocks, and requests checkpoints of dirty ones. */
 public final class MemoryBudget {
@@ -92,22 +96,33 @@ public final class MemoryBudget {
         return exhaustedRoundCount > 0 && exhaustedRoundCount < EVICTION_ROUNDS_PER_PASS;
     }
 
-    /**
-     * Subtracts the metadata from the cache's limit, and fails the largest replica if too much cannot be evicted. That
-     * is a retired one, which only serves old cuts, if the others fit.
-     */
+    /** Subtracts the metadata from the cache's limit, and fails a replica if too much cannot be evicted. */
     public void onTick(List<ReplicaWriter> writers) {
-        ToLongFunction<ReplicaWriter> getBytes = writer -> writer.getTables().getUnevictableBytes();
         long indexBytes = sum(writers, BlockTable::getIndexBytes);
-        long totalBytes = writers.stream().mapToLong(getBytes).sum();
+        long totalBytes =
+                writers.stream().mapToLong(MemoryBudget::getUnevictableBytes).sum();
         arenaLimit = Math.max(budgetBytes / 4 + indexBytes, budgetBytes - (totalBytes - indexBytes));
         if (totalBytes > maxUnevictableBytes) {
-            List<ReplicaWriter> retired =
-                    writers.stream().filter(ReplicaWriter::isRetired).toList();
-            long retiredBytes = retired.stream().mapToLong(getBytes).sum();
-            List<ReplicaWriter> candidates = totalBytes - retiredBytes <= maxUnevictableBytes ? retired : writers;
-            Collections.max(candidates, Comparator.comparingLong(getBytes)).fail(createOversizedError(totalBytes));
+            chooseReplicaToFail(writers, totalBytes - maxUnevictableBytes).fail(createOversizedError(totalBytes));
         }
+    }
+
+    /** Returns the largest replica of the lowest priorities that together hold {@code excessBytes}. */
+    private static ReplicaWriter chooseReplicaToFail(List<ReplicaWriter> writers, long excessBytes) {
+        List<ReplicaWriter> candidates = new ArrayList<>();
+        Map<ReplicaPriority, List<ReplicaWriter>> writersByPriority = writers.stream()
+                .collect(Collectors.groupingBy(ReplicaWriter::getPriority, TreeMap::new, Collectors.toList()));
+        for (List<ReplicaWriter> group : writersByPriority.values()) {
+            candidates.addAll(group);
+            if (candidates.stream().mapToLong(MemoryBudget::getUnevictableBytes).sum() >= excessBytes) {
+                break;
+            }
+        }
+        return Collections.max(candidates, Comparator.comparingLong(MemoryBudget::getUnevictableBytes));
+    }
+
+    private static long getUnevictableBytes(ReplicaWriter writer) {
+        return writer.getTables().getUnevictableBytes();
     }
 
     /** Refuses to open a checkpoint whose root record alone exceeds that limit. */

@@ -1,6 +1,5 @@
 package io.lockstep.view.replica;
 
-import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamId;
@@ -140,9 +139,8 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     }
 
     /** Returns whether the dataflow has been replaced or dropped. */
-    boolean isRetired() {
-        Dataflow dataflow = context.cluster().metadata().dataflows().get(definition.id());
-        return dataflow == null || dataflow.state() == Dataflow.State.RETIRED;
+    ReplicaPriority getPriority() {
+        return ReplicaPriority.forDataflow(context.cluster(), definition.id());
     }
 
     void fail(Exception cause) {

@@ -138,7 +138,7 @@ public final class DataflowSupervisor {
         }
         boolean isOutdated = hasOutdatedPartitionCounts(dataflow.definition());
         if ((failure == null && !isLost && !isOutdated)
-                || isBeingReplaced(dataflow)
+                || metadata.dataflows().isBeingReplaced(dataflow)
                 || !builds.admitsAutomaticRebuild()) {
             return;
         }
@@ -155,11 +155,6 @@ public final class DataflowSupervisor {
             // Repartitioning is not urgent, so it needs memory for only one extra dataflow at a time.
             rebuilds.requestRebuild(dataflow, "the partition counts changed", AutomaticRebuilds.Cause.PERMANENT);
         }
-    }
-
-    private boolean isBeingReplaced(Dataflow dataflow) {
-        return metadata.dataflows().listByRelation(dataflow.definition().relationId()).stream()
-                .anyMatch(other -> other.state() == Dataflow.State.BUILDING && other.indexId() == dataflow.indexId());
     }
 
     private boolean hasOutdatedPartitionCounts(DataflowDefinition definition) {
