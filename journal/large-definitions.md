@@ -25,3 +25,15 @@ Cost: such statements now fail with `54000`, and each schema change measures the
 still delayed controller requests by 0.4 s, and by 1.35 s as the first statement of a new cluster.
 
 Tests: `DefinitionLimitsTest`, `LargeDefinitionIT`.
+
+## Concurrent builds
+
+A review found that each statement was checked against the published catalog alone, so up to 256 concurrent builds could together exceed the limits on plans,
+definitions and indexes. The checks now add what the running builds will add. They take those from the ledger, because a first attempt that reserved the size
+when a build was planned missed a statement that arrived right after a failover. The test is `LargeCatalogTest.runningBuildsCountAgainstTheLimitAlsoAfterAFailover`.
+
+## Change feeds after an upgrade
+
+An independent model tester of the operator's tools found a regression: a catalog of the previous release that exceeded the limit refused every change feed,
+even of a table with one column. Feeds may now always use an eighth of the limit, which is far below what ended a node. Such a catalog still refuses DDL
+that enlarges a plan, as the upgrade steps say. The test is `smallChangeFeedOpensBesideRestoredPlansAboveTheLimit`.

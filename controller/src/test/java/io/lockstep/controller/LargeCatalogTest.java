@@ -7,15 +7,18 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.type.SqlType;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -154,6 +157,47 @@ class LargeCatalogTest {
         cluster.awaitValue(
                 cluster.startChange(new CatalogChange.Drop(views.getFirst().id())));
         cluster.createView("extra", Plans.scanTable(table));
+    }
+
+    @Test
+    void runningBuildsCountAgainstTheLimitAlsoAfterAFailover() {
+        IntStream.range(0, 63).forEach(index -> cluster.createView("v" + index, Plans.scanTable(table)));
+        cluster.isScanning = dataflow -> dataflow.definition().relationName().equals("last");
+        int leaderId = cluster.getLeaderId();
+        CatalogChange last = ControllerCluster.defineView("last", Plans.scanTable(table));
+        CatalogChange extra = ControllerCluster.defineView("extra", Plans.scanTable(table));
+        ControllerCluster.Result<Long> running = cluster.startCall(
+                (leaderId + 1) % 3, client -> client.changeCatalog(last, null).effectiveCut());
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(cluster.awaitError(cluster.startChange(extra)).message()).contains("65 views and indexes");
+        cluster.crashNode(leaderId);
+        cluster.startNode(leaderId);
+        assertThat(cluster.awaitError(cluster.startChange(extra)).message()).contains("65 views and indexes");
+
+        // A build that fails, here on its name, releases its share.
+        cluster.createTable("last");
+        cluster.awaitError(running);
+        cluster.awaitValue(cluster.startChange(extra));
+    }
+
+    @Test
+    void smallChangeFeedOpensBesideRestoredPlansAboveTheLimit() {
+        View large = cluster.createView(
+                "large",
+                new Plan.Project(
+                        Plans.scanTable(table), List.of(new Expression.Literal("x".repeat(150_000), SqlType.TEXT))));
+        // A restore is exempt from the limit, like the catalog of an earlier release.
+        List<CatalogChange> changes = new ArrayList<>(List.of(new CatalogChange.Restore(Catalog.EMPTY)));
+        for (int index = 0; index < 8; index++) {
+            changes.add(ControllerCluster.defineView("v" + index, Plans.scanView(large)));
+        }
+        cluster.awaitValue(cluster.startChange(new CatalogChange.Batch(changes)));
+
+        cluster.awaitValue(cluster.<Long>startCall(0, client -> client.openChangeFeed(1, table.id(), -1)));
+        SqlError error =
+                cluster.awaitError(cluster.<Long>startCall(0, client -> client.openChangeFeed(2, large.id(), -1)));
+        assertThat(error.message()).contains("the plans of all");
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.lockstep.controller.leader.dataflow;
 import com.google.common.base.Suppliers;
 import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.leader.MetadataEditor;
+import io.lockstep.controller.state.LedgerRecord.Build;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.Role;
@@ -15,9 +16,13 @@ import io.lockstep.sql.catalog.DefinitionSizes;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.View;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -36,8 +41,13 @@ final class CatalogLimits {
 
     private static final int NODE_BYTES_PER_PLAN_BYTE = 64;
 
+    /** Change feeds may always use an eighth of the limit on plans, which the catalog of an earlier release can exceed. */
+    private static final int FEED_ALLOWANCE_DIVISOR = 8;
+
     /** The encoded bytes of some relations, the dataflows that they need, and the size of the plans of those. */
     private record Size(long bytes, long dataflowCount, DefinitionSizes.Size plans) {
+        static final Size EMPTY = new Size(0, 0, DefinitionSizes.Size.EMPTY);
+
         Size plus(Size other) {
             return new Size(bytes + other.bytes, dataflowCount + other.dataflowCount, plans.plus(other.plans));
         }
@@ -46,15 +56,25 @@ final class CatalogLimits {
             return new Size(
                     bytes - other.bytes, dataflowCount - other.dataflowCount, plans.plus(other.plans.times(-1)));
         }
+
+        Size clampToZero() {
+            return new Size(
+                    Math.max(0, bytes),
+                    Math.max(0, dataflowCount),
+                    new DefinitionSizes.Size(Math.max(0, plans.nodeCount()), Math.max(0, plans.byteCount())));
+        }
     }
 
+    private final Draft draft;
     private final MetadataEditor metadata;
     /** The size when this leadership started. Another thread measures it, usually long before the first schema change. */
     private final Supplier<Size> initialSize;
 
-    private Size recordedGrowth = new Size(0, 0, DefinitionSizes.Size.EMPTY);
+    private Size recordedGrowth = Size.EMPTY;
+    private Map<UUID, Size> growthByBuildId = Map.of();
 
     CatalogLimits(Draft draft) {
+        this.draft = draft;
         metadata = draft.metadata();
         Catalog initial = metadata.catalog();
         initialSize = Suppliers.memoize(() -> measureCatalog(initial));
@@ -64,7 +84,7 @@ final class CatalogLimits {
     /** Checks a successor of the current catalog. One that is already above a limit may always shrink. */
     void checkChange(CatalogChange change, Catalog next) {
         Size growth = measureGrowth(metadata.catalog(), next);
-        Size size = initialSize.get().plus(recordedGrowth).plus(growth);
+        Size size = computeReservedSize().plus(growth);
         long maxBytes = Math.min(MAX_CATALOG_BYTES, findLeastMemoryBytes(_ -> true) / NODE_BYTES_PER_CATALOG_BYTE);
         if (growth.bytes() > 0 && size.bytes() > maxBytes) {
             throw createError("the definitions of all relations would take %d bytes".formatted(size.bytes()), maxBytes);
@@ -84,22 +104,33 @@ final class CatalogLimits {
     }
 
     void checkChangeFeed(int relationId) {
-        checkPlanGrowth(new DefinitionSizes(metadata.catalog()).measureRelation(relationId));
+        DefinitionSizes.Size growth = new DefinitionSizes(metadata.catalog()).measureRelation(relationId);
+        if (measureChangeFeeds().plus(growth).times(FEED_ALLOWANCE_DIVISOR).exceeds(computePlanLimit())) {
+            checkPlanGrowth(growth);
+        }
     }
 
     private void checkPlanGrowth(DefinitionSizes.Size growth) {
+        DefinitionSizes.Size current = computeReservedSize().plans().plus(measureChangeFeeds());
+        current.plus(growth)
+                .checkLimit(computePlanLimit(), current, "the plans of all maintained indexes and change feeds");
+    }
+
+    private DefinitionSizes.Size measureChangeFeeds() {
         DefinitionSizes sizes = new DefinitionSizes(metadata.catalog());
-        DefinitionSizes.Size current = initialSize.get().plus(recordedGrowth).plans();
+        DefinitionSizes.Size current = DefinitionSizes.Size.EMPTY;
         for (Dataflow dataflow : metadata.current().dataflows().values()) {
             if (dataflow.definition().isChangeFeed()) {
                 current =
                         current.plus(sizes.measureRelation(dataflow.definition().relationId()));
             }
         }
+        return current;
+    }
+
+    private DefinitionSizes.Size computePlanLimit() {
         long memoryBytes = findLeastMemoryBytes(_ -> true);
-        var limit = new DefinitionSizes.Size(
-                memoryBytes / NODE_BYTES_PER_PLAN_NODE, memoryBytes / NODE_BYTES_PER_PLAN_BYTE);
-        current.plus(growth).checkLimit(limit, current, "the plans of all maintained indexes and change feeds");
+        return new DefinitionSizes.Size(memoryBytes / NODE_BYTES_PER_PLAN_NODE, memoryBytes / NODE_BYTES_PER_PLAN_BYTE);
     }
 
     /** Returns whether {@code change} only carries over definitions, which an earlier release may have accepted. */
@@ -115,6 +146,26 @@ final class CatalogLimits {
     /** Must precede the replacement of the current catalog by {@code next}. */
     void recordChange(Catalog next) {
         recordedGrowth = recordedGrowth.plus(measureGrowth(metadata.catalog(), next));
+    }
+
+    /** Returns the current size, with what the running builds add. What they remove counts until they have succeeded. */
+    private Size computeReservedSize() {
+        Map<UUID, Size> previous = growthByBuildId;
+        growthByBuildId = new HashMap<>();
+        for (Build build : draft.ledger().list(Build.class)) {
+            growthByBuildId.put(
+                    build.key(), Objects.requireNonNullElseGet(previous.get(build.key()), () -> measureBuild(build)));
+        }
+        return growthByBuildId.values().stream().reduce(initialSize.get().plus(recordedGrowth), Size::plus);
+    }
+
+    private Size measureBuild(Build build) {
+        try {
+            return measureGrowth(metadata.catalog(), build.applyTo(metadata.catalog()))
+                    .clampToZero();
+        } catch (SqlException _) {
+            return Size.EMPTY; // The build is about to fail.
+        }
     }
 
     private long findLeastMemoryBytes(Predicate<ClusterNode> filter) {
