@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.token.Token;
+import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ScanMemory;
@@ -72,8 +73,18 @@ final class ClusterScans implements ScanProvider {
                 tuning,
                 lane.loop(),
                 tuning.executorSliceWorkUnits());
-        return RowSources.addCloseAction(
-                new QueryExecution(plan, context, scans, resources), resources.wideRows()::release);
+        var execution = new QueryExecution(plan, context, scans, resources);
+        // A client may leave any number of executions suspended. If the pool is full, the consumer refuses the page.
+        SessionMemory.Allocation memory =
+                context.session().connection().memory().createAllocation("a suspended query");
+        RowSource counted = RowSources.mapPages(execution, page -> {
+            memory.forceResize(execution.estimateUnreservedBytes());
+            return page;
+        });
+        return RowSources.addCloseAction(counted, () -> {
+            memory.release();
+            resources.wideRows().release();
+        });
     }
 
     /** Returns the dataflow that answers {@code query}, or null if a table's shards are the better source. */

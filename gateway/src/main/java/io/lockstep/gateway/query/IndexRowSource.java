@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.token.Token;
+import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
@@ -22,6 +23,7 @@ import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.PackedRows;
 import io.lockstep.storage.RowCodec;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the key ranges of an index in their order, and prefetches those on other nodes. Without a given cut, the first
  * page chooses the cut of all the others.
+ *
+ * <p>A page counts from its arrival: in {@link WideRowMemory} if it has a wide row, and otherwise in the session's memory.
+ * One that has to wait for memory is dropped, and read again.
  */
 final class IndexRowSource implements RowSource {
     private static final int INITIAL_PAGE_BYTES = 512;
@@ -37,7 +42,10 @@ final class IndexRowSource implements RowSource {
     private static final int MAX_HELD_BYTES = 16 * 1024;
     private static final int MAX_PREFETCHED_RANGES = 8;
     private static final int MAX_PAGES_PER_TASK = 8;
+    /** A page ends with the row that exceeds its 256 KiB. */
+    private static final int MAX_NARROW_PAGE_BYTES = 2 * WideRowMemory.MAX_NARROW_ROW_BYTES;
 
+    private final StatementContext context;
     private final Session session;
     private final IndexAccess access;
     private final PreparedRead read;
@@ -51,11 +59,17 @@ final class IndexRowSource implements RowSource {
 
     private int heldPageCount;
     private boolean isStarted;
+    private boolean mayPrefetch = true;
+    private long reservedBytes;
+    /** The part of {@link #reservedBytes} that the executor has used up by its next request. */
+    private long takenBytes;
+
     private long cut;
     private Cancellable pin = Cancellable.NONE;
 
     /** Creates a source at exactly {@code cut}, or at any cut that covers the token if it is {@link Token#NO_CUT}. */
     IndexRowSource(StatementContext context, IndexAccess access, long cut) {
+        this.context = context;
         this.session = context.session();
         this.access = access;
         this.cut = cut;
@@ -77,6 +91,7 @@ final class IndexRowSource implements RowSource {
 
     @Override
     public void fetch(Consumer<RowPage> onPage, Consumer<SqlError> onError) {
+        releaseMemory(takenBytes);
         request.setCallbacks(onPage, onError);
         // The executor's slices count returned rows, so they do not limit a scan whose filter drops most rows.
         if (isStarted) {
@@ -92,6 +107,13 @@ final class IndexRowSource implements RowSource {
         request.cancel();
         cursors.forEach(Cursor::cancelRead);
         pin.cancel();
+        releaseMemory(reservedBytes);
+    }
+
+    private void releaseMemory(long byteCount) {
+        session.connection().memory().release(byteCount);
+        reservedBytes -= byteCount;
+        takenBytes = 0;
     }
 
     private void deliverPage() {
@@ -144,8 +166,10 @@ final class IndexRowSource implements RowSource {
     }
 
     private void prefetchRanges() {
-        Iterables.limit(cursors, cut == Token.NO_CUT ? 1 : MAX_PREFETCHED_RANGES)
-                .forEach(Cursor::startRead);
+        boolean prefetches = cut != Token.NO_CUT
+                && mayPrefetch
+                && !session.connection().memory().isScarce(0);
+        Iterables.limit(cursors, prefetches ? MAX_PREFETCHED_RANGES : 1).forEach(Cursor::startRead);
     }
 
     /** The unread part of one key range in one partition. */
@@ -154,6 +178,7 @@ final class IndexRowSource implements RowSource {
         private final KeyRange range;
         private @Nullable ReadRequest continuation;
         private @Nullable LoopFuture<Page> startedRead;
+        private boolean isAwaitingMemory;
 
         Cursor(int partition, KeyRange range) {
             this.partition = partition;
@@ -163,15 +188,27 @@ final class IndexRowSource implements RowSource {
         /** Appends the next page to {@link #heldRows}, or returns null if that has to wait for {@link #startRead}. */
         @Nullable
         Page takePage() {
+            if (isAwaitingMemory) {
+                return null;
+            }
             if (startedRead != null && !startedRead.hasSucceeded()) {
                 if (startedRead.failure() instanceof SqlException error) {
                     throw error;
                 }
                 return null;
             }
+            int offset = heldRows.size();
             Page page = startedRead == null ? read.tryRead(createRequest(), heldRows) : startedRead.resultNow();
+            if (page != null && !tryAdmitPage(heldRows.size() - offset)) {
+                byte[] earlierRows = Arrays.copyOf(heldRows.array(), offset);
+                heldRows.resetAndTrim(MAX_HELD_BYTES);
+                heldRows.writeBytes(earlierRows);
+                return null;
+            }
             if (page != null) {
                 heldRows.writeBytes(page.rows());
+                int pageBytes = heldRows.size() - offset;
+                takenBytes += pageBytes <= MAX_NARROW_PAGE_BYTES ? pageBytes : 0;
                 continuation = page.next();
                 startedRead = null;
             }
@@ -179,10 +216,53 @@ final class IndexRowSource implements RowSource {
         }
 
         void startRead() {
-            if (startedRead == null) {
+            if (startedRead == null && !isAwaitingMemory) {
                 startedRead = read.read(createRequest(), session.settings().waitTimeoutNanos());
-                startedRead.addCallback((_, _) -> deliverPage());
+                startedRead.addCallback((page, failure) -> {
+                    try {
+                        if (failure == null && !tryAdmitPage(page.rows().length)) {
+                            startedRead = null;
+                        }
+                    } catch (SqlException e) {
+                        startedRead = LoopFuture.failedFuture(e);
+                    }
+                    deliverPage();
+                });
             }
+        }
+
+        /** Returns whether a page may be kept. Throws 53200 if the query needs it now, and the session has no memory for it. */
+        private boolean tryAdmitPage(int pageBytes) {
+            SessionMemory memory = session.connection().memory();
+            boolean isWide = pageBytes > MAX_NARROW_PAGE_BYTES;
+            if (equals(cursors.peekFirst())) {
+                if (isWide) {
+                    return tryAdmitWidePage(pageBytes);
+                }
+                memory.reserve(pageBytes, "a page of a view");
+            } else if (isWide || !memory.tryReserve(pageBytes)) {
+                mayPrefetch = false;
+                return false;
+            }
+            reservedBytes += pageBytes;
+            return true;
+        }
+
+        /** Starts to wait for the memory if it returns false. */
+        private boolean tryAdmitWidePage(int pageBytes) {
+            WideRowMemory memory = context.getWideRowMemory();
+            if (memory.tryAdmitRow(pageBytes)) {
+                return true;
+            }
+            isAwaitingMemory = true;
+            memory.awaitAdmission(
+                    pageBytes,
+                    () -> {
+                        isAwaitingMemory = false;
+                        session.lane().loop().execute(IndexRowSource.this::deliverPage);
+                    },
+                    request::fail);
+            return false;
         }
 
         void cancelRead() {

@@ -21,6 +21,7 @@ final class AdaptiveJoinOperator implements Operator {
     private final Plan.Join plan;
     private final InputFactory inputs;
     private final BinaryOperator<Operator> joiner;
+    private final ExecutionTask task;
     private final TuningConfig tuning;
     private final PrefetchOperator left;
     private @Nullable PrefetchOperator right;
@@ -32,12 +33,14 @@ final class AdaptiveJoinOperator implements Operator {
         Operator createInput(Plan input, List<Expression> keys);
     }
 
-    AdaptiveJoinOperator(Plan.Join plan, InputFactory inputs, BinaryOperator<Operator> joiner, TuningConfig tuning) {
+    AdaptiveJoinOperator(Plan.Join plan, InputFactory inputs, BinaryOperator<Operator> joiner, ExecutionTask task) {
         this.plan = plan;
         this.inputs = inputs;
         this.joiner = joiner;
-        this.tuning = tuning;
-        this.left = new PrefetchOperator(inputs.createInput(plan.left(), plan.leftKeys()), tuning.keyListLength());
+        this.task = task;
+        this.tuning = task.tuning();
+        this.left =
+                new PrefetchOperator(task, inputs.createInput(plan.left(), plan.leftKeys()), tuning.keyListLength());
     }
 
     static boolean isApplicable(Plan.Join plan) {
@@ -62,7 +65,8 @@ final class AdaptiveJoinOperator implements Operator {
                             plan.right(), plan.rightKeys(), left, JoinInput.of(plan.left(), plan.leftKeys())));
         }
         if (right == null) {
-            right = new PrefetchOperator(inputs.createInput(plan.right(), plan.rightKeys()), tuning.keyListLength());
+            right = new PrefetchOperator(
+                    task, inputs.createInput(plan.right(), plan.rightKeys()), tuning.keyListLength());
         }
         if (plan.kind() == Plan.JoinKind.INNER && right.prefetchAll() && isRepeatable(plan.left())) {
             left.close();

@@ -36,6 +36,8 @@ final class ExecutionTask {
     private long sliceEndMeterUnits;
     private long excessBytes;
     private long coveredExcessBytes;
+    private long unreservedBytes;
+    private long maxNarrowRowBytes;
 
     /** While a slice runs off the loop, what the loop has to do to the operators afterwards; otherwise null. */
     private @Nullable List<Runnable> deferredEvents;
@@ -120,8 +122,11 @@ final class ExecutionTask {
     }
 
     private boolean tryAdmitRow(long rowBytes) {
-        return rowBytes <= WideRowMemory.MAX_NARROW_ROW_BYTES
-                || WorkMeter.callOnLoop(() -> resources.wideRows().tryAdmitRow(rowBytes));
+        if (rowBytes <= WideRowMemory.MAX_NARROW_ROW_BYTES) {
+            maxNarrowRowBytes = Math.max(maxNarrowRowBytes, rowBytes);
+            return true;
+        }
+        return WorkMeter.callOnLoop(() -> resources.wideRows().tryAdmitRow(rowBytes));
     }
 
     private Suspension awaitAdmission(long rowBytes) {
@@ -144,6 +149,15 @@ final class ExecutionTask {
 
     void removeExcess(long byteCount) {
         excessBytes -= byteCount;
+    }
+
+    /** Records a change of what an operator holds without a reservation. */
+    void addUnreservedBytes(long byteCount) {
+        unreservedBytes += byteCount;
+    }
+
+    long estimateUnreservedBytes() {
+        return unreservedBytes + maxNarrowRowBytes;
     }
 
     void chargeWork() {

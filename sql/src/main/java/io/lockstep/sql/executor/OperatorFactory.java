@@ -201,7 +201,7 @@ final class OperatorFactory {
                 compiler.createEvaluator(node.residual()));
         BinaryOperator<Operator> joiner = (left, right) -> new JoinOperator(task, join, left, right, 0);
         return scans.acceptsKeyFilters() && AdaptiveJoinOperator.isApplicable(node)
-                ? new AdaptiveJoinOperator(node, this::createJoinInput, joiner, task.tuning())
+                ? new AdaptiveJoinOperator(node, this::createJoinInput, joiner, task)
                 : joiner.apply(
                         createJoinInput(node.left(), node.leftKeys()), createJoinInput(node.right(), node.rightKeys()));
     }

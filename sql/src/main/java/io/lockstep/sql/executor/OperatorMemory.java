@@ -43,7 +43,7 @@ final class OperatorMemory {
                 return false;
             }
         }
-        usedBytes += byteCount;
+        setUsedBytes(usedBytes + byteCount);
         return true;
     }
 
@@ -66,6 +66,11 @@ final class OperatorMemory {
         task.removeExcess(excessBytes);
         excessBytes = 0;
         grants.release();
-        usedBytes = 0;
+        setUsedBytes(0);
+    }
+
+    private void setUsedBytes(long byteCount) {
+        task.addUnreservedBytes(Math.min(byteCount, grantBytes) - Math.min(usedBytes, grantBytes));
+        usedBytes = byteCount;
     }
 }

@@ -11,13 +11,15 @@ final class PrefetchOperator implements Operator {
 
     private static final int MAX_BYTES = 512 << 10;
 
+    private final ExecutionTask task;
     private final Operator input;
     private final int maxRowCount;
     private final ArrayDeque<Object[]> rows = new ArrayDeque<>();
     private long byteCount;
     private boolean isInputConsumed;
 
-    PrefetchOperator(Operator input, int maxRowCount) {
+    PrefetchOperator(ExecutionTask task, Operator input, int maxRowCount) {
+        this.task = task;
         this.input = input;
         this.maxRowCount = maxRowCount;
     }
@@ -30,7 +32,9 @@ final class PrefetchOperator implements Operator {
                 isInputConsumed = true;
             } else {
                 rows.add(row);
-                byteCount += Values.estimateRowBytes(row);
+                long rowBytes = Values.estimateRowBytes(row);
+                byteCount += rowBytes;
+                task.addUnreservedBytes(rowBytes);
             }
         }
         return isInputConsumed;
@@ -52,6 +56,8 @@ final class PrefetchOperator implements Operator {
 
     @Override
     public void close() {
+        task.addUnreservedBytes(-byteCount);
+        byteCount = 0;
         input.close();
     }
 }

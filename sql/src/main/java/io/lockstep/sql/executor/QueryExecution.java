@@ -68,6 +68,11 @@ public final class QueryExecution implements RowSource {
         scheduleSlice();
     }
 
+    /** Returns what the operators hold outside the pools. Call it only between a page and the next request. */
+    public long estimateUnreservedBytes() {
+        return isClosed ? 0 : task.estimateUnreservedBytes();
+    }
+
     /** Cancels the execution. A pending request gets no callback. */
     @Override
     public void close() {
