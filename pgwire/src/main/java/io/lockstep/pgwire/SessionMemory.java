@@ -39,9 +39,9 @@ public final class SessionMemory {
         return true;
     }
 
-    /** Returns whether {@code byteCount} more would fill half of the pool, in which case buffers should be flushed. */
+    /** Returns whether {@code byteCount} more would fill half of the pool or exceed the reserve, in which case buffers should be flushed. */
     public boolean isScarce(long byteCount) {
-        return pool.getReservedBytes() + byteCount > pool.getCapacityBytes() / 2;
+        return pool.getReservedBytes() + byteCount > pool.getCapacityBytes() / 2 || !pool.fitsReserve(byteCount);
     }
 
     /** Returns whether data that could not be refused has taken the pool far beyond its capacity, and this session has a part in it. */

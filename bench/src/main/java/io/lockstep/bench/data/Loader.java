@@ -1,5 +1,8 @@
 package io.lockstep.bench.data;
 
+import java.util.PrimitiveIterator;
+import java.util.stream.LongStream;
+import org.postgresql.copy.CopyManager;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -30,6 +33,9 @@ import org.postgresql.copy.CopyIn;
 /** Creates and fills the Nestmarket schema on Lockstep or on PostgreSQL. */
 public final class Loader {
     private static final int COPY_CHUNK_CHARACTERS = 64 << 10;
+
+    /** A node sorts a much larger COPY on its disk. */
+    private static final int COPY_STATEMENT_CHARACTERS = 2 << 20;
 
     private final DatabaseUrl url;
     private final int connectionCount;
@@ -129,21 +135,31 @@ public final class Loader {
         try (Connection connection = url.connect(partitionIndex);
                 Statement statement = connection.createStatement()) {
             statement.execute("SET lockstep.atomicity = 'per_key'");
-            CopyIn copy = connection
-                    .unwrap(PGConnection.class)
-                    .getCopyAPI()
-                    .copyIn("COPY " + table.name() + " FROM STDIN WITH (FORMAT csv)");
-            StringBuilder csv = new StringBuilder();
-            for (long rank = partitionIndex + 1L; rank <= table.groupCount(); rank += connectionCount) {
-                table.groupWriter().accept(csv, rank);
-                if (csv.length() >= COPY_CHUNK_CHARACTERS || rank + connectionCount > table.groupCount()) {
-                    byte[] bytes = csv.toString().getBytes(UTF_8);
-                    copy.writeToCopy(bytes, 0, bytes.length);
-                    csv.setLength(0);
-                }
+            CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+            PrimitiveIterator.OfLong ranks = LongStream.iterate(
+                            partitionIndex + 1L, rank -> rank <= table.groupCount(), rank -> rank + connectionCount)
+                    .iterator();
+            long rowCount = 0;
+            while (ranks.hasNext()) {
+                rowCount += copyNextGroups(copies, table, ranks);
             }
-            return copy.endCopy();
+            return rowCount;
         }
+    }
+
+    private static long copyNextGroups(CopyManager copies, TableSource table, PrimitiveIterator.OfLong ranks)
+            throws SQLException {
+        CopyIn copy = copies.copyIn("COPY " + table.name() + " FROM STDIN WITH (FORMAT csv)");
+        StringBuilder csv = new StringBuilder();
+        for (int sentCount = 0; sentCount < COPY_STATEMENT_CHARACTERS && ranks.hasNext(); sentCount += csv.length()) {
+            csv.setLength(0);
+            while (csv.length() < COPY_CHUNK_CHARACTERS && ranks.hasNext()) {
+                table.groupWriter().accept(csv, ranks.nextLong());
+            }
+            byte[] bytes = csv.toString().getBytes(UTF_8);
+            copy.writeToCopy(bytes, 0, bytes.length);
+        }
+        return copy.endCopy();
     }
 
     private static void executeAll(Connection connection, String stepName, List<String> statements)

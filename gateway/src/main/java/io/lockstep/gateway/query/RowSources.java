@@ -1,5 +1,6 @@
 package io.lockstep.gateway.query;
 
+import io.lockstep.sql.plan.Plan;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.pgwire.SessionMemory;
@@ -82,6 +83,11 @@ public final class RowSources {
                             return consumer.apply(page.rows());
                         }))
                 .whenComplete((_, _) -> source.close());
+    }
+
+    /** Runs {@code plan}, whose only scan reads {@code input}. */
+    public static RowSource executeOver(Session session, Plan plan, RowSource input) {
+        return ClusterScans.execute(plan, new StatementContext(session, new Object[0]), _ -> input);
     }
 
     static RowSource openSystemView(Session session, String name) {

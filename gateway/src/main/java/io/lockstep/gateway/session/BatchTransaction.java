@@ -1,5 +1,7 @@
 package io.lockstep.gateway.session;
 
+import java.util.ArrayList;
+import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.ParameterBatch;
@@ -22,20 +24,27 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
     private final ShardTransaction transaction;
     private final List<LockId> sharedLocks;
     private final StatementOptions options;
+    private final ShardPlan plan;
+    private final byte[] parameters;
+    private final BatchRows rows;
+    private final List<StatementResult> partResults = new ArrayList<>();
     private @Nullable LockWaitReporter waitReporter;
 
-    private BatchTransaction(Session session, List<byte[]> shardKeys) {
+    private BatchTransaction(Session session, ShardPlan plan, byte[] parameters, BatchRows rows) {
+        List<byte[]> shardKeys = rows.listShardKeys();
         this.session = session;
+        this.plan = plan;
+        this.parameters = parameters;
+        this.rows = rows;
         this.transaction = session.lane().shards().begin(shardKeys, this::onLockWait);
         this.sharedLocks = session.coordinator().rows().listLocks(shardKeys);
         this.options = session.transaction().createStatementOptions().withSharedLocks(sharedLocks);
     }
 
-    /** Runs a write once per row of {@code batch}, atomically. Several batches may be in flight. */
+    /** Runs a write once per row, atomically, with one statement result per part. Several batches may be in flight. */
     public static void commitBatch(
-            Session session, ShardPlan plan, byte[] parameters, ParameterBatch batch, Consumer<ShardResult> callback) {
-        new BatchTransaction(session, batch.listShardKeys())
-                .commit(new ShardStatement(plan, parameters, batch.toPackedRows(), false), callback);
+            Session session, ShardPlan plan, byte[] parameters, BatchRows rows, Consumer<ShardResult> callback) {
+        new BatchTransaction(session, plan, parameters, rows).commit(callback);
     }
 
     @Override
@@ -60,7 +69,7 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
         return session.coordinator().getTimestamp();
     }
 
-    private void commit(ShardStatement statement, Consumer<ShardResult> callback) {
+    private void commit(Consumer<ShardResult> callback) {
         LoopFuture<Void> reply = new LoopFuture<>();
         var _ = session.cancellation().addListener(reply, transaction::cancelEvaluation);
         Consumer<ShardResult> onResult = result -> {
@@ -75,33 +84,56 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
                             ? ShardResult.ofError(result.shardId(), reason)
                             : result);
         };
-        if (sharedLocks.isEmpty()) {
-            transaction.commit(List.of(statement), options, onResult);
+        sendNextPart(onResult);
+    }
+
+    private void sendNextPart(Consumer<ShardResult> callback) {
+        boolean isPartial = partResults.size() + 1 < rows.getPartCount();
+        LoopFuture<Void> request = rows.readPart(partResults.size()).thenAccept(packedRows -> {
+            List<ShardStatement> statements = List.of(new ShardStatement(plan, parameters, packedRows, isPartial));
+            if (rows.getPartCount() == 1 && sharedLocks.isEmpty()) {
+                transaction.commit(statements, options, callback);
+            } else {
+                transaction.execute(statements, options, result -> finishPart(result, callback));
+            }
+        });
+        reportFailure(request, callback);
+    }
+
+    private void finishPart(ShardResult result, Consumer<ShardResult> callback) {
+        partResults.addAll(result.statements());
+        if (result.error() != null) {
+            callback.accept(result);
+        } else if (partResults.size() < rows.getPartCount()) {
+            sendNextPart(callback);
         } else {
-            transaction.execute(List.of(statement), options, result -> commitUnderSharedLocks(result, onResult));
+            commitExecutedParts(callback);
         }
     }
 
     /** The batch has its own locks by now. If the session's are still held, no other transaction has come between. */
-    private void commitUnderSharedLocks(ShardResult executed, Consumer<ShardResult> callback) {
-        if (executed.error() != null) {
-            callback.accept(executed);
-            return;
-        }
-        Futures.addCallback(session.coordinator().rows().forEachShardTransaction(this::confirmIfShared), failure -> {
+    private void commitExecutedParts(Consumer<ShardResult> callback) {
+        LoopFuture<Void> request = session.coordinator()
+                .rows()
+                .forEachShardTransaction(this::confirmIfShared)
+                .thenRun(() -> transaction.commit(
+                        List.of(),
+                        options,
+                        result -> callback.accept(new ShardResult(
+                                result.shardId(), result.index(), result.committed(), partResults, result.error()))));
+        reportFailure(request, callback);
+    }
+
+    /** Ends the batch if {@code request} could not be sent. */
+    private void reportFailure(LoopFuture<Void> request, Consumer<ShardResult> callback) {
+        Futures.addCallback(request, failure -> {
             if (failure != null) {
-                callback.accept(ShardResult.ofError(executed.shardId(), Futures.toSqlError(failure)));
-                return;
+                // The caller of commitBatch does not expect a callback before it returns.
+                session.lane()
+                        .loop()
+                        .execute(() -> callback.accept(
+                                ShardResult.ofError(transaction.shardId(), Futures.toSqlError(failure))));
             }
-            transaction.commit(
-                    List.of(),
-                    options,
-                    result -> callback.accept(new ShardResult(
-                            result.shardId(),
-                            result.index(),
-                            result.committed(),
-                            executed.statements(),
-                            result.error())));
         });
     }
 

@@ -1,5 +1,7 @@
 package io.lockstep.gateway.write;
 
+import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.protocol.shard.ParameterBatch;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -29,6 +31,16 @@ final class HeldRows {
         keysAndRows.writeLengthPrefixed(row, offset, length);
         bytesByShardId[KeyCodec.partitionOf(shardKey, bytesByShardId.length)] += length;
         rowCount++;
+    }
+
+    /** Passes the rows to {@code sorter}, in their order. */
+    LoopFuture<Void> moveRowsTo(RowSorter sorter) {
+        ByteReader input = new ByteReader(keysAndRows.array(), 0, keysAndRows.size());
+        return Futures.repeatWhile(input::hasRemaining, () -> {
+            byte[] shardKey = input.readLengthPrefixed();
+            int length = input.readVarInt();
+            return sorter.addRow(shardKey, input.array(), input.skip(length), length);
+        });
     }
 
     long sizeBytes() {

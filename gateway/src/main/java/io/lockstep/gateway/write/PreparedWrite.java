@@ -65,6 +65,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
     private final boolean mayChangeImmutableKey;
     private final @Nullable PreparedQuery firstKeyChange;
     private final boolean hasDependentRows;
+    private final boolean canRepeatShardKey;
     /** Takes the parameter count. Null unless the statement can move rows from one shard key value to others. */
     private final @Nullable IntFunction<ShardKeyUpdate> shardKeyUpdateFactory;
 
@@ -104,6 +105,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
                 ? null
                 : new PreparedQuery(catalog, command.keyChangeCheck().planFirstViolation());
         hasDependentRows = changesParentKeys(catalog, table, command.plan());
+        canRepeatShardKey = table.primaryKey().size() > 1 && namesSingleRows(table, command.plan(), parameterCount);
         shardKeyUpdateFactory =
                 command.plan() instanceof WritePlan.Update update && ShardKeyUpdate.isApplicable(catalog, update)
                         ? totalCount -> new ShardKeyUpdate(catalog, update, totalCount)
@@ -289,6 +291,25 @@ public final class PreparedWrite implements ShardCall.Replanner {
     /** Returns whether a foreign key can make the outcome for one source row depend on another under its shard key. */
     boolean hasDependentRows() {
         return hasDependentRows;
+    }
+
+    /** Returns whether several source rows can change different rows under one shard key value. */
+    boolean canRepeatShardKey() {
+        return canRepeatShardKey;
+    }
+
+    /** The source of an UPDATE or DELETE gives either each shard key value once, or whole primary keys. */
+    private static boolean namesSingleRows(Table table, WritePlan plan, int parameterCount) {
+        Expression filter = switch (plan) {
+            case WritePlan.Update update -> update.filter();
+            case WritePlan.Delete delete -> delete.filter();
+            default -> null;
+        };
+        return filter == null
+                || Expressions.splitConjuncts(filter).stream()
+                        .anyMatch(conjunct -> conjunct instanceof Expression.Comparison(var _, Expression.Column column, Expression.Parameter parameter)
+                                && column.index() == table.primaryKey().getLast()
+                                && parameter.index() >= parameterCount);
     }
 
     private static boolean changesParentKeys(Catalog catalog, Table table, WritePlan plan) {

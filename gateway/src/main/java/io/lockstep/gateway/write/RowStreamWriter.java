@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs a write once for each row of a stream. The rows join the session's transaction, except that a large
  * {@code per_key} statement hands those under values that the transaction has not written to a {@link BulkWriter}, which
- * commits as it goes.
+ * commits them in batches.
  */
 final class RowStreamWriter {
 
@@ -42,15 +42,12 @@ final class RowStreamWriter {
     private static final long BUFFER_BYTES = 4 << 20;
 
     /** Keeps most rows from touching the memory pool, which all loops share. */
-    private static final long MEMORY_STEP_BYTES = 8 << 10;
+    static final long MEMORY_STEP_BYTES = 8 << 10;
 
     /** With {@link #MAX_TRANSACTION_BYTES_PER_KEY}, the size of a bulk write that safely fits into one transaction. */
     private static final int MAX_TRANSACTION_KEY_COUNT = 8192;
 
     private static final long MAX_TRANSACTION_BYTES_PER_KEY = TuningConfig.DEFAULT.bulkBatchBytes();
-
-    /** A bulk write keeps the rows of one value together up to the size of this many batches. */
-    private static final long MAX_GROUPED_BATCH_COUNT = BUFFER_BYTES / TuningConfig.DEFAULT.bulkBatchBytes();
 
     /** A narrow value counts as this much of a buffer. */
     private static final int MIN_BYTES_PER_VALUE = 16;
@@ -241,16 +238,7 @@ final class RowStreamWriter {
 
     private LoopFuture<Void> moveBufferToBulkWriter() {
         session.recordProgress();
-        if (keepsKeysWhole) {
-            buffer.sort(Comparator.comparing(BufferedRow::shardKey));
-        }
-        // A restore fills an empty cluster, and starts over if it fails.
-        long groupedBytes = write.isRestore()
-                ? 0
-                : MAX_GROUPED_BATCH_COUNT * session.lane().resources().tuning().bulkBatchBytes();
-        BulkWriter bulk = keepsKeysWhole
-                ? new BulkWriter(session, write, parameters, 0, BUFFER_BYTES)
-                : new BulkWriter(session, write, parameters, groupedBytes, groupedBytes);
+        BulkWriter bulk = new BulkWriter(session, write, parameters);
         bulkWriter = bulk;
         return session.coordinator()
                 .prepareBulkWrite(

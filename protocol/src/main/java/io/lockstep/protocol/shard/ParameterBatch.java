@@ -1,5 +1,7 @@
 package io.lockstep.protocol.shard;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import com.google.common.collect.ImmutableSortedSet;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -17,46 +19,72 @@ public final class ParameterBatch {
      */
     private final ByteWriter shardKeys = new ByteWriter();
 
-    private int lastKeyOffset;
+    /** The offset in {@link #rows} of each run. */
+    private final IntList runOffsets = new IntArrayList();
 
-    private int rowCount;
+    private int lastKeyOffset;
 
     /** Adds the packed row in a range of {@code row}. */
     public void add(byte[] shardKey, byte[] row, int offset, int length) {
-        if (!endsWithKey(shardKey)) {
-            shardKeys.writeLengthPrefixed(shardKey);
-            lastKeyOffset = shardKeys.size() - shardKey.length;
-        }
+        selectRun(shardKey);
         rows.writeLengthPrefixed(row, offset, length);
-        rowCount++;
+    }
+
+    /** Adds the length-prefixed rows in a range of {@code packedRows}. */
+    public void addPackedRows(byte[] shardKey, byte[] packedRows, int offset, int length) {
+        selectRun(shardKey);
+        rows.writeBytes(packedRows, offset, length);
     }
 
     public int rowCount() {
+        int rowCount = 0;
+        for (ByteReader input = new ByteReader(rows.array(), 0, rows.size()); input.hasRemaining(); rowCount++) {
+            input.skip(input.readVarInt());
+        }
         return rowCount;
     }
 
-    /** Returns the first and the second half of the rows. Each locks all shard keys of this batch. */
+    /** Returns the rows of the lower and of the upper half of the shard keys. With one key, it halves the rows. */
     public List<ParameterBatch> splitInHalves() {
-        ByteReader input = new ByteReader(rows.array());
-        int middleOffset = 0;
-        for (int i = 0; i < rowCount / 2; i++) {
-            int length = input.readVarInt();
-            middleOffset = input.skip(length) + length;
+        List<byte[]> keys = listShardKeys();
+        return keys.size() == 1 ? splitRows(keys.getFirst()) : splitAtKey(keys.get(keys.size() / 2));
+    }
+
+    private List<ParameterBatch> splitAtKey(byte[] middleKey) {
+        ParameterBatch lower = new ParameterBatch();
+        ParameterBatch upper = new ParameterBatch();
+        ByteReader keys = new ByteReader(shardKeys.array());
+        for (int run = 0; run < runOffsets.size(); run++) {
+            byte[] key = keys.readLengthPrefixed();
+            int offset = runOffsets.getInt(run);
+            int endOffset = run + 1 < runOffsets.size() ? runOffsets.getInt(run + 1) : rows.size();
+            ParameterBatch half = Arrays.compareUnsigned(key, middleKey) < 0 ? lower : upper;
+            half.addPackedRows(key, rows.array(), offset, endOffset - offset);
         }
-        return List.of(
-                copyRows(0, middleOffset, rowCount / 2), copyRows(middleOffset, rows.size(), rowCount - rowCount / 2));
+        return List.of(lower, upper);
     }
 
-    private ParameterBatch copyRows(int startOffset, int endOffset, int copiedRowCount) {
-        ParameterBatch copy = new ParameterBatch();
-        copy.rows.writeBytes(rows.array(), startOffset, endOffset - startOffset);
-        copy.shardKeys.writeBytes(shardKeys.array(), 0, shardKeys.size());
-        copy.lastKeyOffset = lastKeyOffset;
-        copy.rowCount = copiedRowCount;
-        return copy;
+    private List<ParameterBatch> splitRows(byte[] shardKey) {
+        ByteReader input = new ByteReader(rows.array(), 0, rows.size());
+        for (int remaining = rowCount() / 2; remaining > 0; remaining--) {
+            input.skip(input.readVarInt());
+        }
+        ParameterBatch first = new ParameterBatch();
+        ParameterBatch second = new ParameterBatch();
+        first.addPackedRows(shardKey, rows.array(), 0, input.position());
+        second.addPackedRows(shardKey, rows.array(), input.position(), input.remaining());
+        return List.of(first, second);
     }
 
-    public boolean endsWithKey(byte[] shardKey) {
+    private void selectRun(byte[] shardKey) {
+        if (!endsWithKey(shardKey)) {
+            shardKeys.writeLengthPrefixed(shardKey);
+            lastKeyOffset = shardKeys.size() - shardKey.length;
+            runOffsets.add(rows.size());
+        }
+    }
+
+    private boolean endsWithKey(byte[] shardKey) {
         return Arrays.equals(shardKey, 0, shardKey.length, shardKeys.array(), lastKeyOffset, shardKeys.size());
     }
 

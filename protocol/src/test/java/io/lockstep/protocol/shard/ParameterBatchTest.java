@@ -13,6 +13,24 @@ import org.junit.jupiter.api.Test;
 
 class ParameterBatchTest {
     @Test
+    void halvesKeepTheRowsOfEachKeyTogetherAndInOrder() {
+        assertThat(splitSixRows(3)).containsExactly(new byte[] {1, 0, 1, 3}, new byte[] {1, 1, 1, 2, 1, 4, 1, 5});
+    }
+
+    @Test
+    void halvesOfOneKeyHaveEqualRowCounts() {
+        assertThat(splitSixRows(1)).containsExactly(new byte[] {1, 0, 1, 1, 1, 2}, new byte[] {1, 3, 1, 4, 1, 5});
+    }
+
+    private static List<byte[]> splitSixRows(long keyCount) {
+        ParameterBatch batch = new ParameterBatch();
+        for (byte row = 0; row < 6; row++) {
+            batch.add(KeyCodec.encodeValue(row % keyCount), new byte[] {row}, 0, 1);
+        }
+        return batch.splitInHalves().stream().map(ParameterBatch::toPackedRows).toList();
+    }
+
+    @Test
     void shardKeysAreDistinctAndAscending() {
         Random random = new Random(1);
         List<Supplier<Object>> generators = List.of(

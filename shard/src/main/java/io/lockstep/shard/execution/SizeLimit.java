@@ -1,5 +1,6 @@
 package io.lockstep.shard.execution;
 
+import io.lockstep.protocol.shard.TransactionLimits;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Table;
@@ -8,8 +9,8 @@ import io.lockstep.sql.catalog.Table;
 enum SizeLimit {
     KEY("key", Table.MAX_KEY_BYTES),
     ROW("row", 16 << 20),
-    TRANSACTION("transaction", WriteSet.MAX_BYTES),
-    RESULT("result under one shard key value", 64 << 20);
+    TRANSACTION(TransactionLimits.SIZE_SUBJECT, WriteSet.MAX_BYTES),
+    RESULT(TransactionLimits.RESULT_SUBJECT, 64 << 20);
 
     private final String subject;
     private final int maxBytes;

@@ -1,5 +1,6 @@
 package io.lockstep.shard.leader;
 
+import io.lockstep.protocol.shard.TransactionLimits;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.shard.ShardMessage;
@@ -21,7 +22,7 @@ final class CostlyRequests {
 
     private static final SqlError TIMED_OUT = new SqlError(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "the expressions of a statement under one shard key value took more than " + TIMEOUT_SECONDS + " s");
+            TransactionLimits.TIME_PREFIX + TIMEOUT_SECONDS + " s");
 
     private final LeaderServices services;
     private final Map<ActiveRequest, Cancellable> computations = new LinkedHashMap<>();

@@ -1,5 +1,6 @@
 package io.lockstep.shard.leader;
 
+import io.lockstep.protocol.shard.TransactionLimits;
 import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.shard.execution.Execution;
@@ -137,7 +138,7 @@ final class LargeExecution {
                 0,
                 new SqlError(
                                 SqlState.OUT_OF_MEMORY,
-                                "the transaction needs more than " + services.getMaxWriteSetHeapBytes()
+                                TransactionLimits.MEMORY_PREFIX + services.getMaxWriteSetHeapBytes()
                                         + " bytes of its shard leader's memory")
                         .withHint("Write fewer rows under one shard key value in each transaction."));
         finish();

@@ -195,10 +195,6 @@ final class ExecutionTask {
                 .runBlocking(
                         work,
                         result -> applyEvent(() -> onSuccess.accept(result)),
-                        cause -> fail(
-                                cause instanceof SqlException e
-                                        ? e.error()
-                                        : new SqlError(
-                                                SqlState.IO_ERROR, "could not use a temporary file: " + cause))));
+                        cause -> fail(TemporaryFile.convertFailure(cause))));
     }
 }

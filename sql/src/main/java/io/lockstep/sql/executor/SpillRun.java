@@ -21,7 +21,7 @@ final class SpillRun implements Operator {
     private boolean isReadPending;
 
     /** Length-prefixed records, or one large record, which is written and read without a copy. */
-    private record Segment(SpillFile.Block block, boolean isSingleRecord) {}
+    private record Segment(TemporaryFile.Block block, boolean isSingleRecord) {}
 
     SpillRun(ExecutionTask task) {
         this(task, new ArrayList<>());

@@ -94,8 +94,113 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
         assertThat(owner.query("INSERT INTO events SELECT " + source)).isEqualTo("ERROR 23514");
         String hasDividedValue = other.execute("SELECT EXISTS (" + selectDividedValues(source) + ")");
 
-        knownBug.expectFailure("but was: \"t\"");
         assertThat(hasDividedValue).isEqualTo("f");
+    }
+
+    @Test
+    void failedBulkWriteOfWideUnsortedRowsCommitsOnlyWholeValues() {
+        owner.execute("CREATE TABLE documents (k int, i int CHECK (k < 9 OR i < 299), body text, PRIMARY KEY (k, i))");
+        assertThat(owner.query("INSERT INTO documents SELECT g % 10, g / 10, repeat('x', 10000) FROM generate_series(0, 2999) g"))
+                .isEqualTo("ERROR 23514");
+
+        assertThat(other.execute("SELECT DISTINCT count(*) FROM documents GROUP BY k")).isEqualTo("300");
+    }
+
+    @Test
+    void failedBulkUpdateWithAJoinCommitsOnlyWholeValues() {
+        owner.execute(
+                "CREATE TABLE lines (k int, i int, n int CHECK (n < 69999), PRIMARY KEY (k, i))",
+                "INSERT INTO lines SELECT g % 5, g / 5, -1 FROM generate_series(0, 69999) g");
+        assertThat(owner.query("""
+                UPDATE lines SET n = g FROM generate_series(0, 69999) g WHERE k = g % 5 AND i = g / 5""")).isEqualTo("ERROR 23514");
+
+        assertThat(other.execute("SELECT k FROM lines GROUP BY k HAVING min(n) < 0 AND max(n) >= 0")).isEmpty();
+    }
+
+    @Test
+    void sortedBulkWriteKeepsTheOrderWithinAValue() {
+        owner.execute(
+                "CREATE TABLE lines (k int, i int, n int, PRIMARY KEY (k, i))",
+                "INSERT INTO lines SELECT g % 100, 1, g FROM generate_series(0, 69999) g ON CONFLICT DO NOTHING");
+
+        assertThat(other.execute("SELECT count(*), max(n) FROM lines")).isEqualTo("100,99");
+    }
+
+    @Test
+    void failedBulkWriteKeepsNoPartOfALargeValue() {
+        owner.execute("CREATE TABLE documents (k int, i int CHECK (i < 600), body text, PRIMARY KEY (k, i))");
+        assertThat(owner.query("INSERT INTO documents SELECT 1, g, repeat('x', 10000) FROM generate_series(1, 600) g"))
+                .isEqualTo("ERROR 23514");
+        String hasRows = other.execute("SELECT count(*) > 0 FROM documents");
+
+        assertThat(hasRows).isEqualTo("f");
+    }
+
+    @Test
+    void failedBulkWriteKeepsNoPartOfAValueThatExceedsATransaction() {
+        owner.execute("CREATE TABLE documents (k int, i int CHECK (i < 80), body text, PRIMARY KEY (k, i))");
+        assertThat(owner.query("INSERT INTO documents SELECT 1, g, repeat('x', 1 << 20) FROM generate_series(1, 80) g"))
+                .isEqualTo("ERROR 23514");
+        String rowCount = other.execute("SELECT count(*) FROM documents");
+
+        knownBug.expectFailure("but was: \"79\"");
+        assertThat(rowCount).isEqualTo("0");
+    }
+
+    @Test
+    void oversizedKeyLeavesNoPartOfItsValue() {
+        owner.execute("CREATE TABLE names (k int, name text, PRIMARY KEY (k, name))");
+        assertThat(owner.query("INSERT INTO names SELECT 1, g || repeat('x', 100 + g / 2000 * 9000) FROM generate_series(1, 2000) g"))
+                .isEqualTo("ERROR 54000");
+
+        assertThat(other.execute("SELECT count(*) FROM names")).isEqualTo("0");
+    }
+
+    @Test
+    void sortedBulkWriteKeepsWideRowsIntact() {
+        String source = "SELECT g % 3, g, repeat(md5(g::text), g * g * 40) FROM generate_series(1, 36) g";
+        owner.execute("CREATE TABLE documents (k int, i int, body text, PRIMARY KEY (k, i))", "INSERT INTO documents " + source);
+
+        assertThat(other.execute("SELECT count(*) FROM documents WHERE k = i % 3 AND body = repeat(md5(i::text), i * i * 40)"))
+                .isEqualTo("36");
+    }
+
+    @Test
+    void rowOfALargeValueMayPrecedeItsParent() {
+        owner.execute(
+                "CREATE TABLE posts (k int, i int, parent int, body text, PRIMARY KEY (k, i), FOREIGN KEY (k, parent) REFERENCES posts)",
+                "INSERT INTO posts SELECT g % 2, g / 2, 599, repeat('x', 10000) FROM generate_series(0, 1199) g");
+
+        assertThat(other.execute("SELECT count(*) FROM posts")).isEqualTo("1200");
+    }
+
+    @Test
+    void largeValueStartsOverAfterASchemaChange() {
+        startLargeValue();
+        other.execute("ALTER TABLE documents ADD note text");
+
+        assertThat(owner.awaitResult()).doesNotContain("ERROR");
+        assertThat(other.execute("SELECT count(*) FROM documents")).isEqualTo("1000");
+    }
+
+    @Test
+    void largeValueStartsOverAfterItsLeaderRestarts() {
+        startLargeValue();
+        IntStream.range(0, GATEWAY_ID).forEach(nodeId -> simulation.node(nodeId).kill());
+        cluster.startNodesAndWait();
+
+        assertThat(owner.awaitResult()).doesNotContain("ERROR");
+        assertThat(owner.execute("SELECT count(*) FROM documents")).isEqualTo("1000");
+    }
+
+    @Test
+    void sortWithoutDiskSpaceCommitsNothing() {
+        owner.execute("CREATE TABLE documents (k int, i int, body text, PRIMARY KEY (k, i))");
+        simulation.node(GATEWAY_ID).disk().setUsableBytes(500 << 20);
+
+        assertThat(owner.query("INSERT INTO documents SELECT g, g, repeat('x', 100000) FROM generate_series(1, 2000) g"))
+                .isEqualTo("ERROR 53100");
+        assertThat(other.execute("SELECT count(*) FROM documents")).isEqualTo("0");
     }
 
     @Test
@@ -131,6 +236,19 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
 
         knownBug.expectFailure("but was: 2");
         assertThat(rowCount).isEqualTo(1);
+    }
+
+    /** Sends a bulk write of 1,000 rows under one value, and waits until its first part has locked the value. */
+    private void startLargeValue() {
+        owner.execute("CREATE TABLE documents (k int, i int, body text, PRIMARY KEY (k, i))");
+        other.execute("SET lock_timeout = '10ms'");
+        delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(300));
+        owner.sendQuery("INSERT INTO documents SELECT 1, g, repeat('x', 10000) FROM generate_series(1, 1000) g");
+        while (!other.query("SELECT FROM documents WHERE k = 1 AND i = 0 FOR UPDATE").equals("ERROR 55P03")) {
+            assertThat(owner.hasResponse()).as("the write ended without an open transaction").isFalse();
+            simulation.runFor(Duration.ofMillis(10));
+        }
+        other.execute("RESET lock_timeout");
     }
 
     private static String selectDividedValues(String source) {
