@@ -18,15 +18,17 @@ final class AtomicBatch {
     /** pgjdbc divides every longer batch. */
     static final int MAX_UNDIVIDED_SIZE = 255;
 
-    /** The SQLSTATEs that a batch may get only because it runs in a block, or without {@code per_key}. */
-    private static final Set<String> PER_KEY_STATES = Set.of("25000", "0A000", "54000", "40P01");
-
     private static final Set<SqlCommandType> ROW_COMMANDS = EnumSet.of(
             SqlCommandType.INSERT,
             SqlCommandType.UPDATE,
             SqlCommandType.DELETE,
             SqlCommandType.SELECT,
             SqlCommandType.WITH);
+
+    /** Runs in the transaction, before the batch. */
+    interface Preparation {
+        void run() throws SQLException;
+    }
 
     private AtomicBatch() {}
 
@@ -57,32 +59,15 @@ final class AtomicBatch {
 
     /** {@code connection} must be in auto-commit mode, and outside of a transaction. */
     static Object execute(Connection connection, Statement statement, Invocation call) throws SQLException {
-        return execute(connection, statement, call, /* requiresOneKey= */ false);
+        return execute(connection, statement, call, () -> {});
     }
 
-    /** Like {@link #execute}, under {@code per_key}. Returns null, having committed nothing, if the batch may need that setting. */
-    static @Nullable Object tryExecuteUnderOneKey(Connection connection, Statement statement, Invocation call)
-            throws SQLException {
-        try {
-            return execute(connection, statement, call, /* requiresOneKey= */ true);
-        } catch (SQLException failure) {
-            if (connection.isClosed() || !PER_KEY_STATES.contains(Strings.nullToEmpty(failure.getSQLState()))) {
-                throw failure;
-            }
-            return null;
-        }
-    }
-
-    private static Object execute(Connection connection, Statement statement, Invocation call, boolean requiresOneKey)
+    static Object execute(Connection connection, Statement statement, Invocation call, Preparation preparation)
             throws SQLException {
         connection.setAutoCommit(false);
         boolean isCommitted = false;
         try {
-            if (requiresOneKey) {
-                try (Statement setting = connection.createStatement()) {
-                    setting.execute("SET LOCAL lockstep.atomicity = 'single_key'");
-                }
-            }
+            preparation.run();
             Object updateCounts = call.applyTo(statement);
             connection.commit();
             isCommitted = true;

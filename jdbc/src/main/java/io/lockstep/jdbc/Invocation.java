@@ -24,6 +24,20 @@ record Invocation(Method method, Object[] arguments) {
     private static final List<Class<?>> IMMUTABLE_TYPES =
             List.of(String.class, BigDecimal.class, BigInteger.class, UUID.class, Temporal.class, Enum.class);
 
+    private static final int OVERHEAD_BYTES = 64;
+
+    long estimateBytes() {
+        long byteCount = OVERHEAD_BYTES;
+        for (Object value : arguments) {
+            if (value instanceof String text) {
+                byteCount += text.length();
+            } else if (value != null && value.getClass().isArray()) {
+                byteCount += Array.getLength(value) * (value instanceof byte[] ? 1L : Long.BYTES);
+            }
+        }
+        return byteCount;
+    }
+
     String getName() {
         return method.getName();
     }

@@ -1,5 +1,6 @@
 package io.lockstep.jdbc;
 
+import org.postgresql.util.ServerErrorMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -131,7 +132,7 @@ final class NodeConnections {
     /** A node also gives 08007, with a hint, for a definite error that follows a partial commit. */
     static boolean isOutcomeUnknown(SQLException failure) {
         return "08007".equals(failure.getSQLState())
-                && !String.valueOf(failure.getMessage()).contains("Hint: Nothing else has committed, or will commit.");
+                && !ServerErrors.findLastError(failure).map(ServerErrorMessage::getHint).orElse("").equals("Nothing else has committed, or will commit.");
     }
 
     /** Closes the JDBC connection between two transactions if its URL now leads to another cluster. */

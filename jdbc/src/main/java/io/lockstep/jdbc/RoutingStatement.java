@@ -182,31 +182,14 @@ final class RoutingStatement extends AbstractInvocationHandler {
                 && !node.connection.isReadOnly();
     }
 
-    /** Under {@code per_key}, a block would commit several values separately too, but limit their count and deadlock on their locks. */
     private Object executeAtomicBatch(NodeConnection node, Invocation call) throws SQLException {
         if (!node.isPerKey()) {
             return AtomicBatch.execute(node.connection, current, call);
         }
-        if (recording.isRepeatable() && mayDivideBatch()) {
-            Object updateCounts = AtomicBatch.tryExecuteUnderOneKey(node.connection, current, call);
-            if (updateCounts != null) {
-                return updateCounts;
-            }
+        return new PerKeyBatch(node.connection, topology, recording).execute(current, call, () -> {
             switchTo(recording.createOn(node.connection));
-        }
-        return call.applyTo(current);
-    }
-
-    private boolean mayDivideBatch() throws SQLException {
-        if (recording.getBatchSize() > AtomicBatch.MAX_UNDIVIDED_SIZE || recording.requestsGeneratedKeys()) {
-            return true;
-        }
-        for (String sql : recording.listBatchSql()) {
-            if (AtomicBatch.mayReturnRows(sql)) {
-                return true;
-            }
-        }
-        return false;
+            return current;
+        });
     }
 
     private Object execute(Invocation call) throws SQLException {

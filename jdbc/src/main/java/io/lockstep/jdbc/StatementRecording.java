@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class StatementRecording {
     private static final String TOKEN_PREFIX = "SELECT set_config('lockstep.token', ?, false); ";
 
-    private static final int MAX_BATCH_ROWS = 1024;
+    private static final int MIN_RECORDED_ROWS = 1024;
+
+    /** Bounds the heap that a longer batch takes besides pgjdbc's own copy. */
+    private static final long MAX_BATCH_BYTES = 32 << 20;
 
     /** Other statements, such as SET TRANSACTION and DISCARD ALL, may have to be the first of their transaction. */
     private static final Pattern ACCESSES_ROWS =
@@ -34,6 +37,7 @@ final class StatementRecording {
     private final BitSet unstableParameters = new BitSet();
 
     private int batchSize;
+    private long batchBytes;
     private boolean hasUnrecordedBatch;
     private boolean closesOnCompletion;
     /** Calls on pgjdbc's own statement are not recorded. */
@@ -62,6 +66,7 @@ final class StatementRecording {
             batchRows.clear();
             batchStatements.clear();
             batchSize = 0;
+            batchBytes = 0;
             hasUnrecordedBatch = false;
         } else if (call.getName().startsWith("set") && call.method().getDeclaringClass() == PreparedStatement.class) {
             parameters.put((Integer) call.arguments()[0], call.copyArguments());
@@ -149,7 +154,11 @@ final class StatementRecording {
 
     private void recordBatchRow(Invocation call) {
         batchSize++;
-        hasUnrecordedBatch |= batchSize > MAX_BATCH_ROWS || !unstableParameters.isEmpty();
+        batchBytes += call.estimateBytes();
+        for (Invocation setter : parameters.values()) {
+            batchBytes += setter.estimateBytes();
+        }
+        hasUnrecordedBatch |= (batchSize > MIN_RECORDED_ROWS && batchBytes > MAX_BATCH_BYTES) || !unstableParameters.isEmpty();
         if (hasUnrecordedBatch) {
             return;
         }

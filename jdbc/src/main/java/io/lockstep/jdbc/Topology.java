@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class Topology {
     private static final Duration MAX_AGE = Duration.ofSeconds(5);
     private static final int MAX_ROUTES = 4096;
+    private static final Duration MAX_DEADLOCK_AGE = Duration.ofMinutes(10);
 
     private final List<HostAndPort> seeds;
     private final Cache<String, Optional<Route>> routesBySql = CacheBuilder.newBuilder()
@@ -42,11 +43,21 @@ final class Topology {
     private volatile Map<Integer, HostAndPort> addressesByNodeId = Map.of();
     private volatile long nodesFetchedNanos = System.nanoTime() - MAX_AGE.toNanos();
 
+    private volatile long batchDeadlockNanos = System.nanoTime() - MAX_DEADLOCK_AGE.toNanos();
+
     private @Nullable Long clusterId;
     private volatile boolean isReplaced;
 
     Topology(List<HostAndPort> seeds) {
         this.seeds = seeds;
+    }
+
+    void recordBatchDeadlock() {
+        batchDeadlockNanos = System.nanoTime();
+    }
+
+    boolean hasRecentBatchDeadlock() {
+        return System.nanoTime() - batchDeadlockNanos < MAX_DEADLOCK_AGE.toNanos();
     }
 
     /** Returns whether the node at {@code address}, which reports {@code reportedId}, belongs to this cluster. */

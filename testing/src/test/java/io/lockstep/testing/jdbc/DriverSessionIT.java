@@ -1,5 +1,9 @@
 package io.lockstep.testing.jdbc;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.IntUnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -151,11 +155,12 @@ class DriverSessionIT {
         }
     }
 
-    @Test
-    void definiteErrorAfterAnEarlyCommitKeepsTheConnection() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"logServerErrorDetail=true", "logServerErrorDetail=false"})
+    void definiteErrorAfterAnEarlyCommitKeepsTheConnection(String property) throws Exception {
         String table = "entries_" + ORDER_IDS.incrementAndGet();
         cluster.execute("CREATE TABLE " + table + " (k int PRIMARY KEY)");
-        try (Connection connection = connect(cluster)) {
+        try (Connection connection = connectWithProperty(property)) {
             SqlSession session = new SqlSession(connection);
             session.execute(
                     "SET lockstep.atomicity = 'per_key'",
@@ -195,9 +200,6 @@ class DriverSessionIT {
             assertThat(queryValue(connection, "SHOW lockstep.atomicity")).isEqualTo("per_key");
             String rowCount = queryValue(connection, "SELECT count(*) FROM " + table + " WHERE k = 0");
 
-            if (valueCount > 1) {
-                knownBug.expectFailure("but was: \"127\"");
-            }
             assertThat(rowCount).isEqualTo("0");
         }
     }
@@ -250,6 +252,77 @@ class DriverSessionIT {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"3000, 1", "3000, 500", "12000, 7", "12000, 11000"})
+    void failedLongPerKeyBatchLeavesNoPartOfAValue(int batchSize, int valueCount) throws Exception {
+        String table = "entries_" + ORDER_IDS.incrementAndGet();
+        cluster.execute("CREATE TABLE " + table + " (k int, i int CHECK (i < " + batchSize + "), PRIMARY KEY (k, i))");
+        try (Connection connection = connect(cluster)) {
+            assertThatThrownBy(() -> insertPerKeyBatch(connection, table, 1, batchSize, i -> i % valueCount))
+                    .hasMessageContaining("violates check constraint");
+            String rowCount = queryValue(connection, "SELECT count(*) FROM " + table + " WHERE k = " + batchSize % valueCount);
+
+            if (valueCount > 10_000) {
+                knownBug.expectFailure("but was: \"1\"");
+            }
+            assertThat(rowCount).isEqualTo("0");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"simple", "extendedForPrepared"})
+    void failedPerKeyBatchOfSimpleQueriesLeavesNoRow(String queryMode) throws Exception {
+        String table = "entries_" + ORDER_IDS.incrementAndGet();
+        cluster.execute("CREATE TABLE " + table + " (k int, i int CHECK (i < 2), PRIMARY KEY (k, i))");
+        try (Connection connection = connectWithProperty("preferQueryMode=" + queryMode);
+                Statement batch = connection.createStatement()) {
+            batch.execute("SET lockstep.atomicity = 'per_key'");
+            batch.addBatch("INSERT INTO " + table + " VALUES (0, 1)");
+            batch.addBatch("INSERT INTO " + table + " VALUES (0, 2)");
+
+            assertThatThrownBy(batch::executeBatch).hasMessageContaining("violates check constraint");
+            assertThat(queryValue(connection, "SELECT count(*) FROM " + table)).isEqualTo("0");
+        }
+    }
+
+    @Test
+    void concurrentPerKeyBatchesSucceedInAnyOrderOfValues() throws Exception {
+        cluster.execute("CREATE TABLE readings (k int, i int, PRIMARY KEY (k, i))");
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            List<Future<?>> writers = new ArrayList<>();
+            for (int step : List.of(1, 7, 11, 599)) {
+                writers.add(executor.submit(() -> {
+                    try (Connection connection = connect(cluster)) {
+                        for (int round = 0; round < 5; round++) {
+                            insertPerKeyBatch(connection, "readings", (step * 5 + round) * 600, 600, i -> (i + 1) * step % 600);
+                        }
+                    }
+                    return step;
+                }));
+            }
+            for (Future<?> writer : writers) {
+                writer.get();
+            }
+        }
+
+        try (Connection connection = connect(cluster)) {
+            assertThat(queryValue(connection, "SELECT count(*) FROM readings")).isEqualTo("12000");
+        }
+    }
+
+    private static void insertPerKeyBatch(Connection connection, String table, int firstId, int batchSize, IntUnaryOperator keyById)
+            throws SQLException {
+        new SqlSession(connection).execute("SET lockstep.atomicity = 'per_key'");
+        try (PreparedStatement insert = connection.prepareStatement("INSERT INTO " + table + " VALUES (?, ?)")) {
+            for (int id = firstId; id < firstId + batchSize; id++) {
+                insert.setInt(1, keyById.applyAsInt(id));
+                insert.setInt(2, id);
+                insert.addBatch();
+            }
+            assertThat(insert.executeBatch()).hasSize(batchSize).containsOnly(1);
+        }
+    }
+
     @Test
     void failedPerKeyBatchWithStreamsLeavesNoRow() throws Exception {
         cluster.execute("CREATE TABLE chunks (k int, i int CHECK (i < 300), data bytea, PRIMARY KEY (k, i))");
@@ -264,7 +337,6 @@ class DriverSessionIT {
             assertThatThrownBy(insert::executeBatch).hasMessageContaining("violates check constraint");
             String rowCount = queryValue(connection, "SELECT count(*) FROM chunks WHERE k = 0");
 
-            knownBug.expectFailure("but was: \"255\"");
             assertThat(rowCount).isEqualTo("0");
         }
     }
@@ -504,7 +576,15 @@ class DriverSessionIT {
     }
 
     private static Connection connect(TestCluster target, int nodeId) throws SQLException {
-        return DriverManager.getConnection(target.getJdbcUrl(nodeId).replace("jdbc:postgresql:", "jdbc:lockstep:")
-                + "&options=-c%20lockstep.wait_timeout=2min");
+        return DriverManager.getConnection(formatUrl(target, nodeId));
+    }
+
+    private static Connection connectWithProperty(String property) throws SQLException {
+        return DriverManager.getConnection(formatUrl(cluster, 0) + "&" + property);
+    }
+
+    private static String formatUrl(TestCluster target, int nodeId) {
+        return target.getJdbcUrl(nodeId).replace("jdbc:postgresql:", "jdbc:lockstep:")
+                + "&options=-c%20lockstep.wait_timeout=2min";
     }
 }

@@ -1,0 +1,143 @@
+package io.lockstep.jdbc;
+
+import org.postgresql.PGConnection;
+import org.postgresql.jdbc.PreferQueryMode;
+import org.postgresql.util.ServerErrorMessage;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Objects;
+import org.postgresql.util.PSQLException;
+
+/**
+ * Runs an auto-commit batch that pgjdbc would divide in a {@code per_key} block. Unlike the separate requests, a block can
+ * deadlock, meet a new leader or schema, and exceed the limits of a transaction, so the batch may have to be sent again.
+ */
+final class PerKeyBatch {
+    /** The shard key values that a transaction can lock. */
+    private static final int MAX_KEY_COUNT = 10_000;
+
+    private static final int MAX_ATTEMPTS = 10;
+
+    /** The advisory lock by which batches wait for each other instead of deadlocking: "lockstep" in ASCII. */
+    private static final long BATCH_LOCK_KEY = 0x6c6f636b73746570L;
+
+    /** The lock's holder may be waiting for a transaction of this thread, which no deadlock detector can see. */
+    private static final String BATCH_LOCK_TIMEOUT = "5s";
+
+    /** The cluster resolves deadlocks one victim at a time. With this timeout, all batches in them start over at once. */
+    private static final String ROW_LOCK_TIMEOUT = "800ms";
+
+    /** Returns a new statement with the same batch. */
+    interface StatementCopier {
+        Statement copyStatement() throws SQLException;
+    }
+
+    private final Connection connection;
+    private final Topology topology;
+    private final StatementRecording recording;
+
+    /** Whether the current attempt's {@code lock_timeout} is the driver's, and not the application's. */
+    private boolean limitsLockWaits;
+
+    PerKeyBatch(Connection connection, Topology topology, StatementRecording recording) {
+        this.connection = connection;
+        this.topology = topology;
+        this.recording = recording;
+    }
+
+    Object execute(Statement original, Invocation call, StatementCopier copier) throws SQLException {
+        boolean isRepeatable = recording.isRepeatable();
+        if (!mayBeDivided() || (!isRepeatable && recording.getBatchSize() > MAX_KEY_COUNT)) {
+            return call.applyTo(original);
+        }
+        Statement statement = original;
+        for (int attempt = 1; ; attempt++) {
+            boolean canRepeat = isRepeatable && attempt < MAX_ATTEMPTS;
+            try {
+                return AtomicBatch.execute(connection, statement, call, () -> prepareBlock(canRepeat));
+            } catch (SQLException failure) {
+                boolean mayBeDeadlock = "40P01".equals(failure.getSQLState()) || (limitsLockWaits && isLockTimeout(failure));
+                if (mayBeDeadlock) {
+                    topology.recordBatchDeadlock();
+                }
+                boolean isConflict = mayBeDeadlock || "40001".equals(failure.getSQLState());
+                if (!canRepeat || connection.isClosed() || !(isConflict || exceedsTransaction(failure))) {
+                    throw failure;
+                }
+                statement = copier.copyStatement();
+                if (!isConflict) {
+                    return call.applyTo(statement);
+                }
+            }
+        }
+    }
+
+    private boolean mayBeDivided() throws SQLException {
+        PreferQueryMode mode = connection.unwrap(PGConnection.class).getPreferQueryMode();
+        boolean usesSimpleQueries = mode == PreferQueryMode.SIMPLE
+                || (mode == PreferQueryMode.EXTENDED_FOR_PREPARED && recording.getSql().isEmpty());
+        if (usesSimpleQueries || recording.getBatchSize() > AtomicBatch.MAX_UNDIVIDED_SIZE || recording.requestsGeneratedKeys()) {
+            return true;
+        }
+        for (String sql : recording.listBatchSql()) {
+            if (AtomicBatch.mayReturnRows(sql)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void prepareBlock(boolean canRepeat) throws SQLException {
+        boolean hasBatchLock = (!canRepeat || topology.hasRecentBatchDeadlock()) && tryAcquireBatchLock();
+        limitsLockWaits = canRepeat && !hasBatchLock && tryLimitLockWaits();
+    }
+
+    /** Returns false if the application has set its own limit. */
+    private boolean tryLimitLockWaits() throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet setting = statement.executeQuery("SELECT set_config('lock_timeout', '" + ROW_LOCK_TIMEOUT
+                        + "', true) WHERE current_setting('lock_timeout') = '0'")) {
+            return setting.next();
+        }
+    }
+
+    /** The lock only avoids deadlocks, so the batch proceeds if it is unavailable. */
+    private boolean tryAcquireBatchLock() throws SQLException {
+        try (Statement statement = connection.createStatement();
+                PreparedStatement locking = connection.prepareStatement("SET LOCAL lock_timeout = '" + BATCH_LOCK_TIMEOUT
+                        + "'; SELECT pg_advisory_xact_lock(" + BATCH_LOCK_KEY
+                        + "); SELECT set_config('lock_timeout', ?, true)");
+                ResultSet lockTimeout = statement.executeQuery("SHOW lock_timeout")) {
+            lockTimeout.next();
+            locking.setString(1, lockTimeout.getString(1));
+            locking.execute();
+            return true;
+        } catch (SQLException failure) {
+            if (connection.isClosed()) {
+                throw failure;
+            }
+            connection.rollback();
+            return false;
+        }
+    }
+
+    /** {@code lockstep.wait_timeout} has the same SQLSTATE. */
+    private static boolean isLockTimeout(SQLException failure) {
+        return "55P03".equals(failure.getSQLState()) && getServerMessage(failure).contains("lock timeout");
+    }
+
+    private static String getServerMessage(SQLException failure) {
+        return ServerErrors.findLastError(failure).map(ServerErrorMessage::getMessage).orElse("");
+    }
+
+    /** Returns whether the block as a whole was too large, unlike one of its rows, and has committed no bulk write. */
+    private static boolean exceedsTransaction(SQLException failure) {
+        String message = getServerMessage(failure);
+        return ("54000".equals(failure.getSQLState()) || "53200".equals(failure.getSQLState()))
+                && message.contains("transaction")
+                && !message.contains("already committed");
+    }
+}
