@@ -10,10 +10,21 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** What one statement has sent under one shard key value, so that its writes can run again after a schema change. */
+/** What a transaction has sent under one shard key value, so that its writes can run again after a schema change. */
 final class ReplayLog {
     private final List<ShardCall> writes = new ArrayList<>();
     private final Set<ShardPlan> queryPlans = new LinkedHashSet<>();
+
+    private final boolean mayHaveReplied;
+
+    /** If {@code mayHaveReplied}, the client may rely on the results of the first run. */
+    ReplayLog(boolean mayHaveReplied) {
+        this.mayHaveReplied = mayHaveReplied;
+    }
+
+    boolean mayHaveReplied() {
+        return mayHaveReplied;
+    }
 
     void addCall(ShardCall call) {
         if (call.isWrite()) {
@@ -32,6 +43,9 @@ final class ReplayLog {
     LoopFuture<ShardResult> resetTransaction(ShardTransaction transaction) {
         Set<ShardPlan> plans = new LinkedHashSet<>(queryPlans);
         writes.forEach(call -> plans.add(call.plan()));
+        if (mayHaveReplied) {
+            writes.forEach(ShardCall::startReplayAfterReply);
+        }
         transaction.rollbackTo(0);
         return transaction.adoptSchema(
                 /* catalogVersion= */ 0,

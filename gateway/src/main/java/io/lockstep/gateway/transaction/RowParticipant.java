@@ -45,6 +45,7 @@ public final class RowParticipant implements Participant {
     private static final int FULL_CALL_COUNT = 1024;
     private static final long FULL_BYTES = 1 << 20;
     private static final long MAX_REPLAY_BYTES = 4 << 20;
+    private static final int RETAINED_CALL_OVERHEAD_BYTES = 128;
     private static final ByteKey NO_KEY = new ByteKey(new byte[0]);
 
     /** Up to this many keys are locked one after another, so that applications can avoid deadlocks by their order. */
@@ -71,6 +72,7 @@ public final class RowParticipant implements Participant {
     private int unsentCallCount;
     private long unsentBytes;
     private long totalBytes;
+    private long retainedBytes;
     private boolean isPrepared;
     private boolean locksInKeyOrder;
     private boolean isDetachable;
@@ -147,7 +149,7 @@ public final class RowParticipant implements Participant {
         KeyTransaction key = findKey(shardKey);
         if (key == null) {
             key = beginKeyTransaction(shardKey);
-            key.replayLog = allowsReplay ? new ReplayLog() : null;
+            key.replayLog = context.isPerKey() ? new ReplayLog(/* mayHaveReplied= */ !allowsReplay) : null;
             keys.add(key);
             if (keysByValue != null) {
                 keysByValue.put(shardKey, key);
@@ -164,17 +166,40 @@ public final class RowParticipant implements Participant {
             long callBytes = call.countPackedBytes();
             unsentBytes += callBytes;
             totalBytes += callBytes;
-            if (totalBytes > MAX_REPLAY_BYTES) {
+            ReplayLog log = key.replayLog;
+            if (log != null && totalBytes <= MAX_REPLAY_BYTES && (!log.mayHaveReplied() || tryRetainAfterReply(call))) {
+                log.addCall(call);
+            } else {
                 key.replayLog = null;
-            } else if (key.replayLog != null) {
-                key.replayLog.addCall(call);
             }
         }
     }
 
+    /** Counts {@code call} as the session's memory, since the client decides how long its transaction stays open. */
+    private boolean tryRetainAfterReply(ShardCall call) {
+        long byteCount = RETAINED_CALL_OVERHEAD_BYTES + call.countPackedBytes();
+        if (!call.canReplayAfterReply() || retainedBytes + byteCount > MAX_REPLAY_BYTES) {
+            return false;
+        }
+        try {
+            context.reserveResultMemory(byteCount);
+        } catch (SqlException _) {
+            return false;
+        }
+        retainedBytes += byteCount;
+        return true;
+    }
+
+    private void releaseRetainedCalls() {
+        if (retainedBytes > 0) {
+            context.releaseResultMemory(retainedBytes);
+            retainedBytes = 0;
+        }
+    }
+
     /**
-     * Sets whether the writes under keys that are added from now on run again if a schema change fails their commit. That
-     * is correct only for one statement whose results the client has not received.
+     * Sets whether all writes under keys that are added from now on run again if a schema change fails their commit, even if
+     * their results could differ. That is correct only for one statement whose results the client has not received.
      */
     public void setAllowsReplay(boolean isAllowed) {
         allowsReplay = isAllowed;
@@ -330,6 +355,7 @@ public final class RowParticipant implements Participant {
             isPrepared = false;
             isDetachable = false;
             totalBytes = 0;
+            releaseRetainedCalls();
             removeKeys(key -> key.hasWrites);
             return !written.isEmpty();
         });
@@ -362,6 +388,7 @@ public final class RowParticipant implements Participant {
             }
         }
         removeKeys(released::contains);
+        releaseRetainedCalls();
         round.clearFailure();
         isPrepared = false;
         unsentCallCount = 0;
@@ -370,6 +397,7 @@ public final class RowParticipant implements Participant {
 
     /** Returns the participant for the session's next writes, after a commit or an abort. It is usually this one. */
     RowParticipant recycle() {
+        releaseRetainedCalls();
         if (additionCount > MAX_REUSABLE_ADDITION_COUNT || round.isRunning()) {
             return new RowParticipant(context, shards, pacer);
         }

@@ -22,7 +22,8 @@ public final class ShardCall extends ShardStatement implements WriteOutcome {
         ShardPlan replan(Catalog catalog);
     }
 
-    private final @Nullable Replanner replanner;
+    private @Nullable Replanner replanner;
+    private @Nullable Replanner replayPlanner;
     private long queuePosition;
     private boolean retainsRows;
     private @Nullable StatementResult result;
@@ -71,6 +72,19 @@ public final class ShardCall extends ShardStatement implements WriteOutcome {
 
     public StatementResult getResult() {
         return requireNonNull(result, "the statement has not succeeded");
+    }
+
+    /** Lets this write run again after the client has received its result. {@code planner} must throw if that could differ. */
+    public void allowReplayAfterReply(Replanner planner) {
+        replayPlanner = planner;
+    }
+
+    boolean canReplayAfterReply() {
+        return replayPlanner != null;
+    }
+
+    void startReplayAfterReply() {
+        replanner = requireNonNull(replayPlanner);
     }
 
     boolean isWrite() {

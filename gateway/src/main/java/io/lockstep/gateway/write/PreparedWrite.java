@@ -1,5 +1,7 @@
 package io.lockstep.gateway.write;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -66,6 +68,8 @@ public final class PreparedWrite implements ShardCall.Replanner {
     private final @Nullable PreparedQuery firstKeyChange;
     private final boolean hasDependentRows;
     private final boolean canRepeatShardKey;
+    /** Null if a second run on the same rows could have another result. */
+    private final ShardCall.@Nullable Replanner replayPlanner;
     /** Takes the parameter count. Null unless the statement can move rows from one shard key value to others. */
     private final @Nullable IntFunction<ShardKeyUpdate> shardKeyUpdateFactory;
 
@@ -106,6 +110,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
                 : new PreparedQuery(catalog, command.keyChangeCheck().planFirstViolation());
         hasDependentRows = changesParentKeys(catalog, table, command.plan());
         canRepeatShardKey = table.primaryKey().size() > 1 && namesSingleRows(table, command.plan(), parameterCount);
+        replayPlanner = hasRepeatableResult(plan) ? this::replanAfterReply : null;
         shardKeyUpdateFactory =
                 command.plan() instanceof WritePlan.Update update && ShardKeyUpdate.isApplicable(catalog, update)
                         ? totalCount -> new ShardKeyUpdate(catalog, update, totalCount)
@@ -182,6 +187,33 @@ public final class PreparedWrite implements ShardCall.Replanner {
         return ShardPlan.ofWrite(catalog, usedParameters.renumberParameters(rebound));
     }
 
+    /** Like {@link #replanRemainingRows}, for a write that must find the same rows and store the same values again. */
+    private ShardPlan replanAfterReply(Catalog catalog) {
+        ShardPlan newPlan = replanRemainingRows(catalog);
+        Table newTable = catalog.getTable(table.id());
+        if (newTable.storageId() != table.storageId()
+                || Collections.indexOfSubList(newTable.columns(), table.columns()) != 0
+                || changesParentKeys(catalog, newTable, plan) != hasDependentRows) {
+            throw createSchemaChangeError();
+        }
+        return newPlan;
+    }
+
+    /** A new unique index could make an ON CONFLICT without a target skip a row. */
+    private static boolean hasRepeatableResult(WritePlan plan) {
+        if (plan instanceof WritePlan.Insert insert
+                && insert.onConflict() != null
+                && insert.onConflict().arbiterId() == WritePlan.OnConflict.ANY_CONSTRAINT) {
+            return false;
+        }
+        List<Expression> expressions = new ArrayList<>();
+        var _ = plan.mapExpressions(expression -> {
+            expressions.add(Expressions.removeCalls(expression, "now()"));
+            return expression;
+        });
+        return expressions.stream().allMatch(Expressions::isDeterministic);
+    }
+
     private WritePlan rebindPlan(Catalog catalog) {
         Command.Write rebound = rebinder.apply(catalog);
         // The statement may have read its table through a view.
@@ -254,7 +286,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
         if (!(plan instanceof WritePlan.Insert) && key.equals(NULL_KEY)) {
             return new CombinedOutcome(List.of(), 0);
         }
-        ShardCall call = createCall(parameters);
+        ShardCall call = allowReplay(createCall(parameters));
         session.transaction().enqueue(key, call);
         return call;
     }
@@ -264,7 +296,14 @@ public final class PreparedWrite implements ShardCall.Replanner {
     }
 
     ShardCall createRowsCall(byte[] parameters, byte[] packedRows, boolean isPartial) {
-        return ShardCall.ofWrite(shardPlan, parameters, packedRows, isPartial, this::replanRemainingRows);
+        return allowReplay(ShardCall.ofWrite(shardPlan, parameters, packedRows, isPartial, this::replanRemainingRows));
+    }
+
+    private ShardCall allowReplay(ShardCall call) {
+        if (replayPlanner != null) {
+            call.allowReplayAfterReply(replayPlanner);
+        }
+        return call;
     }
 
     /** Returns whether a shard may refuse the statement because it changes an {@link ImmutableKey}. */

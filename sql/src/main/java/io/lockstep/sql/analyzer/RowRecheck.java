@@ -91,10 +91,6 @@ final class RowRecheck {
 
     /** Reading the clock again is harmless, unlike repeating a side effect or drawing another random number. */
     private static boolean isRepeatable(Expression conjunct) {
-        return !Expressions.isVolatile(Expressions.rewrite(
-                conjunct,
-                node -> node instanceof Expression.Call call && call.function().equals("clock_timestamp()")
-                        ? new Expression.Literal(null, call.type())
-                        : node));
+        return !Expressions.isVolatile(Expressions.removeCalls(conjunct, "clock_timestamp()"));
     }
 }

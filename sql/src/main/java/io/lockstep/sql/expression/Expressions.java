@@ -217,6 +217,15 @@ public final class Expressions {
                         : isVolatileNode(node));
     }
 
+    /** Replaces the calls of the function with {@code signature} by nulls, so that a test of the result ignores them. */
+    public static Expression removeCalls(Expression expression, String signature) {
+        return rewrite(
+                expression,
+                node -> node instanceof Expression.Call call && call.function().equals(signature)
+                        ? new Expression.Literal(null, call.type())
+                        : node);
+    }
+
     static boolean isVolatileNode(Expression node) {
         Volatility volatility = getVolatility(node);
         return volatility == Volatility.VOLATILE || volatility == Volatility.SESSION_VOLATILE;
