@@ -1,5 +1,6 @@
 package io.lockstep.sql.analyzer;
 
+import java.util.Set;
 import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
@@ -33,11 +34,20 @@ final class LockKeyPlanner {
 
     /** Plans the search for the values of {@code key} in {@code rows}. Returns null if a volatile call decides them. */
     static @Nullable LockKeys planKeySearch(Command.Write write, Plan rows, Expression key) {
+        return planSearch(write, rows, key, Set.of());
+    }
+
+    /** Like {@link #planKeySearch}, for a stored {@code key}. The clock only selects among such values, so the search converges. */
+    static @Nullable LockKeys planStoredKeySearch(Command.Write write, Plan rows, Expression key) {
+        return planSearch(write, rows, key, Set.of("clock_timestamp()"));
+    }
+
+    private static @Nullable LockKeys planSearch(Command.Write write, Plan rows, Expression key, Set<String> repeatableFunctions) {
         if (rows instanceof Plan.Project project) {
-            return planKeySearch(write, project.input(), Expressions.substituteColumns(key, project.expressions()));
+            return planSearch(write, project.input(), Expressions.substituteColumns(key, project.expressions()), repeatableFunctions);
         }
         Plan keys = new Plan.Distinct(new Plan.Project(rows, List.of(key)));
-        if (Expressions.callsVolatileFunction(keys)) {
+        if (Expressions.callsVolatileFunction(keys, repeatableFunctions)) {
             return null;
         }
         boolean hasSideEffects = Plans.containsExpression(combineReads(write), Expressions::isSideEffectCall);

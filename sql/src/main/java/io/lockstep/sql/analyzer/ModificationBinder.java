@@ -168,7 +168,7 @@ final class ModificationBinder {
 
     private static Command.Write addLockKeys(Command.Write write, ShardKeyFilter filter, Plan rows, Expression key) {
         Command.LockKeys named = LockKeyPlanner.planNamedKeys(filter);
-        return write.withLockKeys(named != null ? named : LockKeyPlanner.planKeySearch(write, rows, key));
+        return write.withLockKeys(named != null ? named : LockKeyPlanner.planStoredKeySearch(write, rows, key));
     }
 
     private Command.Write planPerRow(ShardKeyFilter filter) {

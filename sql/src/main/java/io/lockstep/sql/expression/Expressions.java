@@ -1,5 +1,6 @@
 package io.lockstep.sql.expression;
 
+import java.util.Set;
 import com.google.common.collect.ImmutableList;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.function.CastRules;
@@ -205,7 +206,11 @@ public final class Expressions {
 
     /** Returns whether {@code plan} or one of its subqueries calls a volatile function. */
     public static boolean callsVolatileFunction(Plan plan) {
-        return Plans.containsExpression(plan, node -> node instanceof Expression.Call && isVolatileNode(node));
+        return callsVolatileFunction(plan, Set.of());
+    }
+
+    public static boolean callsVolatileFunction(Plan plan, Set<String> ignoredSignatures) {
+        return Plans.containsExpression(plan, node -> node instanceof Expression.Call call && !ignoredSignatures.contains(call.function()) && isVolatileNode(node));
     }
 
     /** Unlike {@link #isVolatile}, this includes the calls in subqueries that run only once. */

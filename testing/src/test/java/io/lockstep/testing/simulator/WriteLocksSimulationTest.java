@@ -205,6 +205,32 @@ class WriteLocksSimulationTest extends ScriptedSimulationBase {
         assertThat(writer.awaitResult()).startsWith("2");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"now() <= clock_timestamp()", "k IN (SELECT id FROM customers WHERE now() <= clock_timestamp())"})
+    void updateWhoseConditionReadsTheClockReadsUnderTheLock(String condition) {
+        other.execute("BEGIN", "INSERT INTO orders VALUES (7, 2)");
+        writer.sendQuery("UPDATE orders SET total = " + LAST_ID + " WHERE i = 1 AND " + condition + " RETURNING total");
+        runForSeconds(1);
+        other.execute("COMMIT");
+
+        assertThat(writer.awaitResult()).isEqualTo("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 1000})
+    void writeOfManyValuesReadsUnderTheirLocks(int valueCount) {
+        writer.execute(PER_KEY, "INSERT INTO orders SELECT 7 + g, 1 FROM generate_series(2, " + valueCount + ") g");
+        other.execute("BEGIN", "INSERT INTO orders VALUES (7, 2)");
+        writer.sendQuery("UPDATE orders o SET total = (SELECT max(i) FROM orders WHERE k = o.k) WHERE i = 1");
+        runForSeconds(1);
+        other.execute("COMMIT");
+        assertThat(writer.awaitResult()).isEmpty();
+        String total = other.execute("SELECT total FROM orders WHERE k = 7 AND i = 1");
+
+        knownBug.expectFailure("but was: \"1\"");
+        assertThat(total).isEqualTo("2");
+    }
+
     @Test
     void writeWithAVolatileConditionReadsUnderTheLockOfAValueThatItLooksUp() {
         other.execute("BEGIN", "INSERT INTO orders VALUES (7, 2)");
