@@ -48,7 +48,8 @@ A sorted load commits nothing until its input ends. `COPY` of rows of 70 bytes o
 | The same, 10 consecutive rows per value | 2.1 to 2.6 s | 3.2 s | 128 MiB |
 | 6 concurrent loads of 600,000 scattered rows (248 MiB) | 4.8 to 5.9 s | 5.4 to 7.2 s | 426 to 486 MiB |
 
-Concurrent sorts share 17 MiB, so they merge in more passes: 18 loads of together 375 MiB took 994 MiB. `bench load` now sends statements of 2 MiB.
+Concurrent sorts share 17 MiB, so they merge in more passes: 18 loads of together 375 MiB took 994 MiB. `bench load` now sends statements of 2 MiB, which need no sort:
+it loaded 71,000 and 77,000 orders per second instead of 82,000 and 90,000. The figure in the manual predates that.
 Large values commit one at a time, as large transactions.
 
 A bulk write can no longer reference parents on other values that its own block has inserted, and the earlier writes keep

@@ -7,3 +7,6 @@
 **Fix.** Such an error carries a hint, and the driver keeps the connection if the message has it. Without the hint, as when pgjdbc hides or translates it, it still closes.
 
 **Test.** `DriverSessionIT.definiteErrorAfterAnEarlyCommitKeepsTheConnection`.
+
+An independent model tester of the clients then found that the driver searched for the hint in the message of the exception, which pgjdbc translates, or shortens under
+`logServerErrorDetail=false`. It now reads the field of the error.

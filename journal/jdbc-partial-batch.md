@@ -15,18 +15,29 @@ The Lockstep driver runs an auto-commit batch of row statements in a transaction
 divides short batches that return wide rows.
 
 An independent model tester broke the first version. Under `per_key`, the block held every value's lock until its commit, so concurrent batches
-deadlocked, and it limited a batch to 10,000 values. Such batches are left to pgjdbc again, and a long one can divide one value's rows. The
+deadlocked, and it limited a batch to 10,000 values. Such batches were left to pgjdbc again. The
 driver's regular expressions also took a leading comment or a literal such as `'; end'` for other SQL; it now asks pgjdbc's parser.
 
-Under `per_key`, the driver now tries a batch of 256 to 1,024 rows in a block with `single_key`, and after `25000` rolls back and sends it as
-before. That makes a batch of one value atomic, and costs a batch of several values three round trips. Several values remain unfixed: a value's lock
-would have to outlast the Sync while the batch takes other locks, which is the deadlock above, and sorting by value would put children before
-parents. The driver does not record longer batches, so it cannot send them twice.
+The second version tried a `per_key` batch of up to 1,024 rows under `single_key`, and sent it as before after `25000`. That left out several values,
+longer batches and streams. Independent model testers also found that pgjdbc divides short batches: with generated keys or other rows of unbounded size, and with
+`preferQueryMode=simple`.
 
-An independent model tester of queries then found that a batch of 10 rows with generated keys left 9: pgjdbc sends a Sync for every statement
-whose result has no size bound. The driver now also tries the block for a short batch that requests generated keys, has `RETURNING` or is a
-query. Trying it for every batch was rejected, because the usual batch of several values would pay three round trips. A batch with a stream
-parameter remains open, and no fix was attempted: the first attempt would consume the stream, so the driver would have to buffer it.
+`PerKeyBatch` now runs each batch that pgjdbc would divide in a `per_key` block, and handles what broke the first version:
+
+| Problem | Handling |
+| --- | --- |
+| Deadlocks | The batch is sent again. For 10 minutes, the JVM's batches then queue on one advisory lock |
+| Waiting for `40P01` stalled six writers for 8.3 s, one victim at a time | Without that lock, a batch waits only 0.8 s for a row. The longest batch then took 2.4 s |
+| Over 10,000 values | It is sent again as pgjdbc divides it |
+| Beside `ADD COLUMN`, 16 of 168 blocks committed in part | The gateway [finishes their commit](ddl-between-per-key-commits.md). None of 497 failed |
+| A stream cannot be sent twice | The batch takes the lock at once, and is not repeated. Buffering was rejected, since streams may exceed the heap |
+
+Sorting the batch by value was rejected: the driver does not know the values of most statements, and the order decides generated keys.
+
+## What remains
+
+A batch that exceeds a transaction is still divided by position, and so is one of over 10,000 rows that cannot be sent twice. Refusing those would stop
+loaders whose rows each have their own value, and which the division cannot harm.
 
 Stock pgjdbc has no fix on the server: its messages for a divided batch equal those for two batches, and the first must be answered as
 committed before the second arrives.
@@ -35,8 +46,18 @@ committed before the second arrives.
 
 One more round trip per batch, during which its locks are held. The limits of a transaction now apply to the whole batch.
 
+A `per_key` block is an open transaction, so a leader's crash during its commit gives `08007`, where the separate requests would have been repeated.
+Rows per second in batches of 1,000 random values, on three nodes of 1g on a busy machine, in one run of 8 s each:
+
+| Writers | Stock pgjdbc | In a block |
+| --- | --- | --- |
+| One | 31,000 | 25,000 |
+| Six, with separate values | 124,000 | 62,000 |
+| Six, with common values | 122,000 | 17,000 |
+
+Batches of up to 255 rows stay one request, at the old speed.
+
 ## Test
 
-`DriverSessionIT.failedAutoCommitBatchLeavesNoRow`, `failedPerKeyBatchLeavesNoPartOfAValue`, `perKeyBatchRunsEachStatementOnce`,
-`perKeyBatchMayHaveMoreValuesThanATransaction`, `failedPerKeyBatchThatReturnsRowsLeavesNoRow`, `perKeyBatchReturnsEachGeneratedKeyOnce`, and the
-expected failures `stockDriverBatchLeavesNoRow` and `failedPerKeyBatchWithStreamsLeavesNoRow`.
+`failedAutoCommitBatchLeavesNoRow` and the tests with `PerKeyBatch` in their name in `DriverSessionIT`. `stockDriverBatchLeavesNoRow` and the case of 11,000 values
+in `failedLongPerKeyBatchLeavesNoPartOfAValue` are expected to fail.

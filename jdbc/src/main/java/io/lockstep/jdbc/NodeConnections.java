@@ -1,6 +1,5 @@
 package io.lockstep.jdbc;
 
-import org.postgresql.util.ServerErrorMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import org.postgresql.PGProperty;
 import org.postgresql.core.BaseConnection;
+import org.postgresql.util.ServerErrorMessage;
 
 /**
  * The physical connections behind one JDBC connection. The <em>primary</em> one holds transactions and session state;
@@ -132,7 +132,10 @@ final class NodeConnections {
     /** A node also gives 08007, with a hint, for a definite error that follows a partial commit. */
     static boolean isOutcomeUnknown(SQLException failure) {
         return "08007".equals(failure.getSQLState())
-                && !ServerErrors.findLastError(failure).map(ServerErrorMessage::getHint).orElse("").equals("Nothing else has committed, or will commit.");
+                && !ServerErrors.findLastError(failure)
+                        .map(ServerErrorMessage::getHint)
+                        .orElse("")
+                        .equals("Nothing else has committed, or will commit.");
     }
 
     /** Closes the JDBC connection between two transactions if its URL now leads to another cluster. */

@@ -1,15 +1,13 @@
 package io.lockstep.jdbc;
 
-import org.postgresql.PGConnection;
-import org.postgresql.jdbc.PreferQueryMode;
-import org.postgresql.util.ServerErrorMessage;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Objects;
-import org.postgresql.util.PSQLException;
+import org.postgresql.PGConnection;
+import org.postgresql.jdbc.PreferQueryMode;
+import org.postgresql.util.ServerErrorMessage;
 
 /**
  * Runs an auto-commit batch that pgjdbc would divide in a {@code per_key} block. Unlike the separate requests, a block can
@@ -59,7 +57,8 @@ final class PerKeyBatch {
             try {
                 return AtomicBatch.execute(connection, statement, call, () -> prepareBlock(canRepeat));
             } catch (SQLException failure) {
-                boolean mayBeDeadlock = "40P01".equals(failure.getSQLState()) || (limitsLockWaits && isLockTimeout(failure));
+                boolean mayBeDeadlock =
+                        "40P01".equals(failure.getSQLState()) || (limitsLockWaits && isLockTimeout(failure));
                 if (mayBeDeadlock) {
                     topology.recordBatchDeadlock();
                 }
@@ -78,8 +77,11 @@ final class PerKeyBatch {
     private boolean mayBeDivided() throws SQLException {
         PreferQueryMode mode = connection.unwrap(PGConnection.class).getPreferQueryMode();
         boolean usesSimpleQueries = mode == PreferQueryMode.SIMPLE
-                || (mode == PreferQueryMode.EXTENDED_FOR_PREPARED && recording.getSql().isEmpty());
-        if (usesSimpleQueries || recording.getBatchSize() > AtomicBatch.MAX_UNDIVIDED_SIZE || recording.requestsGeneratedKeys()) {
+                || (mode == PreferQueryMode.EXTENDED_FOR_PREPARED
+                        && recording.getSql().isEmpty());
+        if (usesSimpleQueries
+                || recording.getBatchSize() > AtomicBatch.MAX_UNDIVIDED_SIZE
+                || recording.requestsGeneratedKeys()) {
             return true;
         }
         for (String sql : recording.listBatchSql()) {
@@ -107,9 +109,10 @@ final class PerKeyBatch {
     /** The lock only avoids deadlocks, so the batch proceeds if it is unavailable. */
     private boolean tryAcquireBatchLock() throws SQLException {
         try (Statement statement = connection.createStatement();
-                PreparedStatement locking = connection.prepareStatement("SET LOCAL lock_timeout = '" + BATCH_LOCK_TIMEOUT
-                        + "'; SELECT pg_advisory_xact_lock(" + BATCH_LOCK_KEY
-                        + "); SELECT set_config('lock_timeout', ?, true)");
+                PreparedStatement locking =
+                        connection.prepareStatement("SET LOCAL lock_timeout = '" + BATCH_LOCK_TIMEOUT
+                                + "'; SELECT pg_advisory_xact_lock(" + BATCH_LOCK_KEY
+                                + "); SELECT set_config('lock_timeout', ?, true)");
                 ResultSet lockTimeout = statement.executeQuery("SHOW lock_timeout")) {
             lockTimeout.next();
             locking.setString(1, lockTimeout.getString(1));
@@ -126,11 +129,14 @@ final class PerKeyBatch {
 
     /** {@code lockstep.wait_timeout} has the same SQLSTATE. */
     private static boolean isLockTimeout(SQLException failure) {
-        return "55P03".equals(failure.getSQLState()) && getServerMessage(failure).contains("lock timeout");
+        return "55P03".equals(failure.getSQLState())
+                && getServerMessage(failure).contains("lock timeout");
     }
 
     private static String getServerMessage(SQLException failure) {
-        return ServerErrors.findLastError(failure).map(ServerErrorMessage::getMessage).orElse("");
+        return ServerErrors.findLastError(failure)
+                .map(ServerErrorMessage::getMessage)
+                .orElse("");
     }
 
     /** Returns whether the block as a whole was too large, unlike one of its rows, and has committed no bulk write. */

@@ -15,6 +15,8 @@ final class ServerErrors {
         while (last.getNextException() != null) {
             last = last.getNextException();
         }
-        return last instanceof PSQLException error ? Optional.ofNullable(error.getServerErrorMessage()) : Optional.empty();
+        return last instanceof PSQLException error
+                ? Optional.ofNullable(error.getServerErrorMessage())
+                : Optional.empty();
     }
 }

@@ -158,7 +158,8 @@ final class StatementRecording {
         for (Invocation setter : parameters.values()) {
             batchBytes += setter.estimateBytes();
         }
-        hasUnrecordedBatch |= (batchSize > MIN_RECORDED_ROWS && batchBytes > MAX_BATCH_BYTES) || !unstableParameters.isEmpty();
+        hasUnrecordedBatch |=
+                (batchSize > MIN_RECORDED_ROWS && batchBytes > MAX_BATCH_BYTES) || !unstableParameters.isEmpty();
         if (hasUnrecordedBatch) {
             return;
         }

@@ -1,6 +1,5 @@
 package io.lockstep.gateway.query;
 
-import io.lockstep.sql.plan.Plan;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.pgwire.SessionMemory;
@@ -11,6 +10,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.plan.Plan;
 import io.lockstep.storage.PackedArray;
 import java.util.ArrayList;
 import java.util.Iterator;

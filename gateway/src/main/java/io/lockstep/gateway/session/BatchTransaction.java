@@ -1,18 +1,17 @@
 package io.lockstep.gateway.session;
 
-import java.util.ArrayList;
-import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.protocol.cluster.LockId;
-import io.lockstep.protocol.shard.ParameterBatch;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.protocol.shard.StatementOptions;
+import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;

@@ -1,13 +1,11 @@
 package io.lockstep.gateway.write;
 
-import io.lockstep.protocol.shard.TransactionLimits;
-import com.google.common.collect.ContiguousSet;
-import io.lockstep.gateway.session.BatchRows;
-import io.lockstep.protocol.shard.StatementResult;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.ContiguousSet;
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.session.BatchRows;
 import io.lockstep.gateway.session.BatchTransaction;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
@@ -16,6 +14,8 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.shard.ParameterBatch;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.shard.StatementResult;
+import io.lockstep.protocol.shard.TransactionLimits;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -136,7 +136,8 @@ final class BatchQueue {
     private ParameterBatch selectOpenBatch(byte[] shardKey) {
         int shardId = KeyCodec.partitionOf(shardKey, openBatches.length);
         ParameterBatch batch = openBatches[shardId];
-        if (batch == null || batch.sizeBytes() >= session.lane().resources().tuning().bulkBatchBytes()) {
+        if (batch == null
+                || batch.sizeBytes() >= session.lane().resources().tuning().bulkBatchBytes()) {
             sealBatch(shardId);
             batch = new ParameterBatch();
             openBatches[shardId] = batch;
@@ -164,9 +165,7 @@ final class BatchQueue {
         return Futures.repeatWhile(() -> !busyShards.isEmpty(), () -> nextReply).thenApply(_ -> {
             SqlError finalError = requireNonNull(error);
             throw new SqlException(
-                    committedRowCount == 0
-                            ? finalError
-                            : PartialCommits.describe(finalError, describeCommittedRows()));
+                    committedRowCount == 0 ? finalError : PartialCommits.describe(finalError, describeCommittedRows()));
         });
     }
 
@@ -216,7 +215,9 @@ final class BatchQueue {
             session.token().addResult(result);
             SqlError failure = result.error();
             if (failure == null) {
-                committedRowCount += result.statements().stream().mapToLong(StatementResult::rowCount).sum();
+                committedRowCount += result.statements().stream()
+                        .mapToLong(StatementResult::rowCount)
+                        .sum();
             }
             if (failure != null && TransactionLimits.isExceeded(failure) && divideBatch(batch)) {
                 completeBatch(batch, null);
@@ -249,7 +250,8 @@ final class BatchQueue {
             return true;
         }
         if (rows.listShardKeys().size() == 1) {
-            if (rows.rowCount() < 2 || rows.sizeBytes() <= session.lane().resources().tuning().bulkBatchBytes()) {
+            if (rows.rowCount() < 2
+                    || rows.sizeBytes() <= session.lane().resources().tuning().bulkBatchBytes()) {
                 return false;
             }
             hasDividedValue = true;

@@ -1,8 +1,8 @@
 package io.lockstep.gateway.write;
 
-import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.protocol.shard.ParameterBatch;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.KeyCodec;

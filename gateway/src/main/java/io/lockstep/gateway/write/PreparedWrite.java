@@ -1,7 +1,5 @@
 package io.lockstep.gateway.write;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -32,6 +30,8 @@ import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -346,7 +346,12 @@ public final class PreparedWrite implements ShardCall.Replanner {
         };
         return filter == null
                 || Expressions.splitConjuncts(filter).stream()
-                        .anyMatch(conjunct -> conjunct instanceof Expression.Comparison(var _, Expression.Column column, Expression.Parameter parameter)
+                        .anyMatch(conjunct -> conjunct
+                                        instanceof
+                                        Expression.Comparison(
+                                                var _,
+                                                Expression.Column column,
+                                                Expression.Parameter parameter)
                                 && column.index() == table.primaryKey().getLast()
                                 && parameter.index() >= parameterCount);
     }

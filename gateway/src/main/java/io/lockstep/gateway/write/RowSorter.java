@@ -1,12 +1,12 @@
 package io.lockstep.gateway.write;
 
-import io.lockstep.pgwire.SessionMemory;
-import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.RowSources;
 import io.lockstep.gateway.session.LoopShare;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.executor.RowPage;
@@ -19,7 +19,6 @@ import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -63,7 +62,8 @@ final class RowSorter implements RowSource {
 
     RowSorter(Session session) {
         this.session = session;
-        this.maxFragmentBytes = Math.min(MAX_FRAGMENT_BYTES, session.lane().resources().tuning().bulkBatchBytes());
+        this.maxFragmentBytes =
+                Math.min(MAX_FRAGMENT_BYTES, session.lane().resources().tuning().bulkBatchBytes());
         this.memory = session.connection().memory().createAllocation("the rows of a write");
         this.sortedRows = RowSources.executeOver(session, PLAN, this);
         sortedRows.fetch(firstPage::complete, this::fail);
@@ -71,7 +71,8 @@ final class RowSorter implements RowSource {
 
     /** Wait for the result before adding the next row. */
     LoopFuture<Void> addRow(byte[] shardKey, byte[] row, int offset, int length) {
-        if (fragment.size() > 0 && (fragment.size() + length > maxFragmentBytes || !Arrays.equals(shardKey, fragmentKey))) {
+        if (fragment.size() > 0
+                && (fragment.size() + length > maxFragmentBytes || !Arrays.equals(shardKey, fragmentKey))) {
             finishFragment(/* endsRow= */ true);
         }
         fragmentKey = shardKey;
@@ -86,7 +87,8 @@ final class RowSorter implements RowSource {
         }
         fragment.writeBytes(row, offset + copiedBytes, length - copiedBytes);
         return pageBytes >= MAX_PAGE_BYTES
-                        || pageRows.size() >= session.lane().resources().tuning().executorPageRows()
+                        || pageRows.size()
+                                >= session.lane().resources().tuning().executorPageRows()
                 ? deliverPage(false)
                 : LoopFuture.DONE;
     }

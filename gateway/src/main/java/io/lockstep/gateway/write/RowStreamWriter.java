@@ -21,7 +21,6 @@ import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.storage.ByteKey;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

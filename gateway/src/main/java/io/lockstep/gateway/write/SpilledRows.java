@@ -20,7 +20,8 @@ final class SpilledRows implements BatchRows {
     SpilledRows(Session session, byte[] shardKey) {
         this.session = session;
         this.shardKey = shardKey;
-        this.file = new TemporaryFile(session.lane().loop(), session.lane().runtime().disk());
+        this.file = new TemporaryFile(
+                session.lane().loop(), session.lane().runtime().disk());
     }
 
     /** Wait for the result before any other call. */

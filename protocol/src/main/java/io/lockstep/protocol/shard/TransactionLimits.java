@@ -18,7 +18,9 @@ public final class TransactionLimits {
 
     /** Returns whether the writes that got {@code error} may succeed in several smaller transactions. */
     public static boolean isExceeded(SqlError error) {
-        return (error.sqlState().equals(SqlState.PROGRAM_LIMIT_EXCEEDED) || error.sqlState().equals(SqlState.OUT_OF_MEMORY))
-                && Stream.of(SIZE_SUBJECT, RESULT_SUBJECT, MEMORY_PREFIX, TIME_PREFIX).anyMatch(error.message()::startsWith);
+        return (error.sqlState().equals(SqlState.PROGRAM_LIMIT_EXCEEDED)
+                        || error.sqlState().equals(SqlState.OUT_OF_MEMORY))
+                && Stream.of(SIZE_SUBJECT, RESULT_SUBJECT, MEMORY_PREFIX, TIME_PREFIX)
+                        .anyMatch(error.message()::startsWith);
     }
 }

@@ -1,9 +1,9 @@
 package io.lockstep.shard.leader;
 
-import io.lockstep.protocol.shard.TransactionLimits;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.shard.ShardMessage;
+import io.lockstep.protocol.shard.TransactionLimits;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.work.Computation;
 import io.lockstep.shard.execution.RowReader;
@@ -20,9 +20,8 @@ final class CostlyRequests {
     /** Clients give up after a minute, and one that has crashed sends no cancellation. */
     private static final long TIMEOUT_SECONDS = 60;
 
-    private static final SqlError TIMED_OUT = new SqlError(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            TransactionLimits.TIME_PREFIX + TIMEOUT_SECONDS + " s");
+    private static final SqlError TIMED_OUT =
+            new SqlError(SqlState.PROGRAM_LIMIT_EXCEEDED, TransactionLimits.TIME_PREFIX + TIMEOUT_SECONDS + " s");
 
     private final LeaderServices services;
     private final Map<ActiveRequest, Cancellable> computations = new LinkedHashMap<>();

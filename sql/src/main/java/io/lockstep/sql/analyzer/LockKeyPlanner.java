@@ -1,6 +1,5 @@
 package io.lockstep.sql.analyzer;
 
-import java.util.Set;
 import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
@@ -11,6 +10,7 @@ import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ShardKeyFilter;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Plans how to find the shard key values of a write, so that they can be locked before it reads tables. */
@@ -42,9 +42,14 @@ final class LockKeyPlanner {
         return planSearch(write, rows, key, Set.of("clock_timestamp()"));
     }
 
-    private static @Nullable LockKeys planSearch(Command.Write write, Plan rows, Expression key, Set<String> repeatableFunctions) {
+    private static @Nullable LockKeys planSearch(
+            Command.Write write, Plan rows, Expression key, Set<String> repeatableFunctions) {
         if (rows instanceof Plan.Project project) {
-            return planSearch(write, project.input(), Expressions.substituteColumns(key, project.expressions()), repeatableFunctions);
+            return planSearch(
+                    write,
+                    project.input(),
+                    Expressions.substituteColumns(key, project.expressions()),
+                    repeatableFunctions);
         }
         Plan keys = new Plan.Distinct(new Plan.Project(rows, List.of(key)));
         if (Expressions.callsVolatileFunction(keys, repeatableFunctions)) {

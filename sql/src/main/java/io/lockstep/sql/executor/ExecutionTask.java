@@ -6,7 +6,6 @@ import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.type.ValueCosts;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.lockstep.sql.expression;
 
-import java.util.Set;
 import com.google.common.collect.ImmutableList;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.function.CastRules;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -210,7 +210,11 @@ public final class Expressions {
     }
 
     public static boolean callsVolatileFunction(Plan plan, Set<String> ignoredSignatures) {
-        return Plans.containsExpression(plan, node -> node instanceof Expression.Call call && !ignoredSignatures.contains(call.function()) && isVolatileNode(node));
+        return Plans.containsExpression(
+                plan,
+                node -> node instanceof Expression.Call call
+                        && !ignoredSignatures.contains(call.function())
+                        && isVolatileNode(node));
     }
 
     /** Unlike {@link #isVolatile}, this includes the calls in subqueries that run only once. */

@@ -1,9 +1,5 @@
 package io.lockstep.testing.jdbc;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.function.IntUnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -26,7 +22,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -260,7 +260,8 @@ class DriverSessionIT {
         try (Connection connection = connect(cluster)) {
             assertThatThrownBy(() -> insertPerKeyBatch(connection, table, 1, batchSize, i -> i % valueCount))
                     .hasMessageContaining("violates check constraint");
-            String rowCount = queryValue(connection, "SELECT count(*) FROM " + table + " WHERE k = " + batchSize % valueCount);
+            String rowCount =
+                    queryValue(connection, "SELECT count(*) FROM " + table + " WHERE k = " + batchSize % valueCount);
 
             if (valueCount > 10_000) {
                 knownBug.expectFailure("but was: \"1\"");
@@ -294,7 +295,8 @@ class DriverSessionIT {
                 writers.add(executor.submit(() -> {
                     try (Connection connection = connect(cluster)) {
                         for (int round = 0; round < 5; round++) {
-                            insertPerKeyBatch(connection, "readings", (step * 5 + round) * 600, 600, i -> (i + 1) * step % 600);
+                            insertPerKeyBatch(
+                                    connection, "readings", (step * 5 + round) * 600, 600, i -> (i + 1) * step % 600);
                         }
                     }
                     return step;
@@ -310,7 +312,8 @@ class DriverSessionIT {
         }
     }
 
-    private static void insertPerKeyBatch(Connection connection, String table, int firstId, int batchSize, IntUnaryOperator keyById)
+    private static void insertPerKeyBatch(
+            Connection connection, String table, int firstId, int batchSize, IntUnaryOperator keyById)
             throws SQLException {
         new SqlSession(connection).execute("SET lockstep.atomicity = 'per_key'");
         try (PreparedStatement insert = connection.prepareStatement("INSERT INTO " + table + " VALUES (?, ?)")) {

@@ -100,10 +100,13 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
     @Test
     void failedBulkWriteOfWideUnsortedRowsCommitsOnlyWholeValues() {
         owner.execute("CREATE TABLE documents (k int, i int CHECK (k < 9 OR i < 299), body text, PRIMARY KEY (k, i))");
-        assertThat(owner.query("INSERT INTO documents SELECT g % 10, g / 10, repeat('x', 10000) FROM generate_series(0, 2999) g"))
+        assertThat(
+                        owner.query(
+                                "INSERT INTO documents SELECT g % 10, g / 10, repeat('x', 10000) FROM generate_series(0, 2999) g"))
                 .isEqualTo("ERROR 23514");
 
-        assertThat(other.execute("SELECT DISTINCT count(*) FROM documents GROUP BY k")).isEqualTo("300");
+        assertThat(other.execute("SELECT DISTINCT count(*) FROM documents GROUP BY k"))
+                .isEqualTo("300");
     }
 
     @Test
@@ -114,7 +117,8 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
         assertThat(owner.query("""
                 UPDATE lines SET n = g FROM generate_series(0, 69999) g WHERE k = g % 5 AND i = g / 5""")).isEqualTo("ERROR 23514");
 
-        assertThat(other.execute("SELECT k FROM lines GROUP BY k HAVING min(n) < 0 AND max(n) >= 0")).isEmpty();
+        assertThat(other.execute("SELECT k FROM lines GROUP BY k HAVING min(n) < 0 AND max(n) >= 0"))
+                .isEmpty();
     }
 
     @Test
@@ -150,7 +154,9 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
     @Test
     void oversizedKeyLeavesNoPartOfItsValue() {
         owner.execute("CREATE TABLE names (k int, name text, PRIMARY KEY (k, name))");
-        assertThat(owner.query("INSERT INTO names SELECT 1, g || repeat('x', 100 + g / 2000 * 9000) FROM generate_series(1, 2000) g"))
+        assertThat(
+                        owner.query(
+                                "INSERT INTO names SELECT 1, g || repeat('x', 100 + g / 2000 * 9000) FROM generate_series(1, 2000) g"))
                 .isEqualTo("ERROR 54000");
 
         assertThat(other.execute("SELECT count(*) FROM names")).isEqualTo("0");
@@ -159,9 +165,12 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
     @Test
     void sortedBulkWriteKeepsWideRowsIntact() {
         String source = "SELECT g % 3, g, repeat(md5(g::text), g * g * 40) FROM generate_series(1, 36) g";
-        owner.execute("CREATE TABLE documents (k int, i int, body text, PRIMARY KEY (k, i))", "INSERT INTO documents " + source);
+        owner.execute(
+                "CREATE TABLE documents (k int, i int, body text, PRIMARY KEY (k, i))",
+                "INSERT INTO documents " + source);
 
-        assertThat(other.execute("SELECT count(*) FROM documents WHERE k = i % 3 AND body = repeat(md5(i::text), i * i * 40)"))
+        assertThat(other.execute(
+                        "SELECT count(*) FROM documents WHERE k = i % 3 AND body = repeat(md5(i::text), i * i * 40)"))
                 .isEqualTo("36");
     }
 
@@ -198,7 +207,8 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
         owner.execute("CREATE TABLE documents (k int, i int, body text, PRIMARY KEY (k, i))");
         simulation.node(GATEWAY_ID).disk().setUsableBytes(500 << 20);
 
-        assertThat(owner.query("INSERT INTO documents SELECT g, g, repeat('x', 100000) FROM generate_series(1, 2000) g"))
+        assertThat(owner.query(
+                        "INSERT INTO documents SELECT g, g, repeat('x', 100000) FROM generate_series(1, 2000) g"))
                 .isEqualTo("ERROR 53100");
         assertThat(other.execute("SELECT count(*) FROM documents")).isEqualTo("0");
     }
@@ -244,8 +254,11 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
         other.execute("SET lock_timeout = '10ms'");
         delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(300));
         owner.sendQuery("INSERT INTO documents SELECT 1, g, repeat('x', 10000) FROM generate_series(1, 1000) g");
-        while (!other.query("SELECT FROM documents WHERE k = 1 AND i = 0 FOR UPDATE").equals("ERROR 55P03")) {
-            assertThat(owner.hasResponse()).as("the write ended without an open transaction").isFalse();
+        while (!other.query("SELECT FROM documents WHERE k = 1 AND i = 0 FOR UPDATE")
+                .equals("ERROR 55P03")) {
+            assertThat(owner.hasResponse())
+                    .as("the write ended without an open transaction")
+                    .isFalse();
             simulation.runFor(Duration.ofMillis(10));
         }
         other.execute("RESET lock_timeout");

@@ -77,7 +77,8 @@ class PerKeyCommitSimulationTest extends ScriptedSimulationBase {
     }
 
     private String formatInserts() {
-        return "INSERT INTO lines (k, i) VALUES (%d, 1); INSERT INTO lines (k, i) VALUES (%d, 1)".formatted(firstKey, delayedKey);
+        return "INSERT INTO lines (k, i) VALUES (%d, 1); INSERT INTO lines (k, i) VALUES (%d, 1)"
+                .formatted(firstKey, delayedKey);
     }
 
     private void runBlockUntilFirstCommit(String statement) {

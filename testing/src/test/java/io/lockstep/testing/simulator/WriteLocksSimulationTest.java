@@ -206,7 +206,9 @@ class WriteLocksSimulationTest extends ScriptedSimulationBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"now() <= clock_timestamp()", "k IN (SELECT id FROM customers WHERE now() <= clock_timestamp())"})
+    @ValueSource(
+            strings = {"now() <= clock_timestamp()", "k IN (SELECT id FROM customers WHERE now() <= clock_timestamp())"
+            })
     void updateWhoseConditionReadsTheClockReadsUnderTheLock(String condition) {
         other.execute("BEGIN", "INSERT INTO orders VALUES (7, 2)");
         writer.sendQuery("UPDATE orders SET total = " + LAST_ID + " WHERE i = 1 AND " + condition + " RETURNING total");
