@@ -30,6 +30,16 @@ was the mistake. Feature version 1 had been safe for the usual migration because
 A batch of the two existing commands was rejected, because the controller recognizes each only at the top of a change. Sending them one after the other
 was rejected, because concurrent DDL could then fail the second without any outage.
 
+A third independent model tester found six faults in that change, four of them regressions:
+
+| Fault | Correction |
+| --- | --- |
+| Reading and updating a version row counted as a move, so a `TRUNCATE` or `NOT NULL` committed before its rows | A guess no longer sends such DDL first. A constraint can be the third part |
+| One query made a bulk `UPDATE` of an unchanged table fail with `54000`, and made a rollback keep a view's drop | The guess refuses no such write, and a block's dropped relations never commit early |
+| A helper table beside an unrelated `TRUNCATE` was refused | It counts only if the transaction has read discarded data that is older |
+| A second `ADD COLUMN` prevented the three parts | Only a constraint makes DDL depend on the rows |
+| Readers saw a new column before its backfill, and a cancellation ended the commit after its first part | The lock keeps the complete undo for visibility, and the rest of the commit is uninterruptible |
+
 ## What remains
 
 Some transactions have no safe order, since their DDL must precede the rows and yet discards their source: the client writes back what the block has
@@ -37,10 +47,13 @@ already dropped, or the block uses a changed table after the drop. Only an atomi
 the copy and nothing has committed. Refusing them for a query alone would refuse `SELECT * FROM t; ALTER TABLE t DROP c; INSERT INTO t ...`, which the manual accepts.
 The second case of `crashDuringCommitKeepsATableThatTheClientCopiesAfterItsDrop` is expected to fail.
 
+A client that moves rows into a truncated table looks exactly like one that refills a table and deletes its job. The two need opposite orders, and the manual promises the
+refill's. Two cases of `crashDuringCommitKeepsOneCopyOfEachMovedRow` are expected to fail.
+
 ## Cost
 
-An interrupted migration of three parts keeps its new tables and columns, so it cannot simply run again. A cancellation, or another session's write that violates a
-constraint of the last part, can interrupt it too. Under feature version 1 such a migration is refused.
+An interrupted migration of three parts keeps its new tables and columns, so it cannot simply run again. Writers wait while its last
+part checks constraints. Under feature version 1 such a migration is refused.
 
 ## Test
 

@@ -9,4 +9,10 @@
 
 **Fix.** A statement that skips something is bound against the base of the private catalog and against the current catalog. If it skips different things, it gets `40001`.
 
-**Test.** `DdlAtomicitySimulationTest.blockSkipsNoStatementBecauseOfItsOutdatedSchema`.
+Two more independent model testers found the same cause elsewhere. Each case now gets `40001`:
+
+- A skipped statement that also names a private relation binds in neither catalog. Any concurrent change of relations fails it.
+- `DROP TABLE ... CASCADE` dropped a view that another session had redefined over other tables. The controller compares a hash of each dropped view's query.
+- A column that another session had added gave `42703`. A statement that fails is bound against both catalogs too.
+
+**Test.** In `DdlAtomicitySimulationTest`, `blockSkipsNoStatementBecauseOfItsOutdatedSchema` and `blockThatMissedAConcurrentChangeCanBeRetried`.

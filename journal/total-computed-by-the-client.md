@@ -15,5 +15,5 @@ Counting every write as a copy of everything was rejected: any bulk `UPDATE` or 
 
 **Cost.** A block that queries a table, writes anything, and then changes the queried columns in bulk commits that write early. Each query in a block updates a small map.
 
-**Test.** In `MovedRowsSimulationTest`, the last three cases of `rollbackKeepsTheCopyOfWhatABulkWriteRemoved`, `rollbackUndoesBothHalvesOfAColumnThatTheClientSplit` and
-`crashDuringCommitKeepsOneCopyOfEachMovedRow`. The former expected failure had no query, unlike the tester's script; its replacement has one.
+**Test.** In `MovedRowsSimulationTest`, the last three cases of `rollbackKeepsTheCopyOfWhatABulkWriteRemoved` and `rollbackUndoesBothHalvesOfAColumnThatTheClientSplit`.
+`rollbackKeepsATotalThatTheClientComputedBeforeItsBlock` is expected to fail.

@@ -3,6 +3,7 @@ package io.lockstep.gateway.session;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.transaction.PartialCommits;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
@@ -55,21 +56,21 @@ public final class ProvisionalChanges {
     /**
      * Like {@link SchemaPublisher#publish}, but the change lasts only if the transaction commits.
      *
-     * @param commitsEarlierChanges whether the earlier changes become permanent once this one is in effect
      * @param verification runs once the change is in effect; if it fails, the transaction cannot commit
+     * @param remainingCommit if present, the earlier changes become permanent with this one's publication, and it commits the rest
      */
     LoopFuture<Void> publish(
             CatalogChange change,
             @Nullable Catalog base,
             ChangePreconditions preconditions,
-            boolean commitsEarlierChanges,
-            Supplier<LoopFuture<Void>> verification) {
+            Supplier<LoopFuture<Void>> verification,
+            @Nullable Supplier<LoopFuture<Void>> remainingCommit) {
         checkInEffect(session.lane().cluster().metadata().catalog());
         lock = tableLocks.createLock(List.of());
         isInDoubt = true;
         return SchemaPublisher.publish(
                         session,
-                        new CatalogChange.Provisional(lock, !hasPublished, change, commitsEarlierChanges),
+                        new CatalogChange.Provisional(lock, !hasPublished, change, remainingCommit != null),
                         base,
                         preconditions)
                 .whenComplete((_, failure) -> {
@@ -79,13 +80,22 @@ public final class ProvisionalChanges {
                         lock = hasPublished ? lock : null;
                     }
                 })
-                .thenCompose(_ -> {
-                    if (commitsEarlierChanges) {
-                        session.coordinator().recordEarlySchemaCommit();
-                    }
-                    return verification.get();
-                })
-                .thenRun(() -> isInDoubt = false);
+                .thenCompose(_ -> remainingCommit == null
+                        ? verifyChange(verification)
+                        : continueCommit(() -> verifyChange(verification).thenCompose(_ -> remainingCommit.get())));
+    }
+
+    private LoopFuture<Void> verifyChange(Supplier<LoopFuture<Void>> verification) {
+        return verification.get().thenRun(() -> isInDoubt = false);
+    }
+
+    /** A part of the transaction has committed, so even a cancellation that has already arrived is too late. */
+    private LoopFuture<Void> continueCommit(Supplier<LoopFuture<Void>> steps) {
+        session.coordinator().recordEarlySchemaCommit();
+        session.cancellation().reset();
+        return session.cancellation()
+                .runUninterruptibly(
+                        () -> PartialCommits.runAfter("the schema changes that the writes have used", steps));
     }
 
     /** Throws if the changes have failed, or if the controller has reverted them in {@code catalog}. */
@@ -152,11 +162,21 @@ public final class ProvisionalChanges {
         return held != null && requireNonNull(held.undo()).restoresData(catalog);
     }
 
-    /** Returns whether the changes have dropped or truncated an original of {@code copies}, which may itself be a copy of older data. */
+    /** Returns whether the changes discard an original of {@code copies}. A helper table counts only if its own source may be gone too. */
     boolean discardsOriginalOf(RowCopies copies) {
-        return discardsData()
-                && copies.isOriginalDiscarded(
-                        session.lane().cluster().metadata().catalog());
+        Catalog catalog = session.lane().cluster().metadata().catalog();
+        TableLock held = findLock(catalog);
+        return held != null
+                && copies.isOriginalDiscarded(null, catalog)
+                && session.transaction()
+                        .collectAllReads()
+                        .isOriginalDiscarded(requireNonNull(held.undo()).originals(), catalog);
+    }
+
+    boolean dropsRelations() {
+        Catalog catalog = session.lane().cluster().metadata().catalog();
+        TableLock held = findLock(catalog);
+        return held != null && requireNonNull(held.undo()).restoresRelations(catalog);
     }
 
     /** From then on {@code commitPoint} decides whether the changes last, and {@link #resolve} applies that decision. */

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The originals of the data that some statements have copied. If a rollback discards the copies, their removal must not commit alone. */
 final class RowCopies {
@@ -54,15 +55,19 @@ final class RowCopies {
         return (hasInsertedRows && write.deletesRows()) || isOriginalRemoved(write, assignedColumns);
     }
 
-    /** Returns whether {@code catalog} has dropped or truncated a copied column. */
-    boolean isOriginalDiscarded(Catalog catalog) {
-        return columnsByStorage.entrySet().stream().anyMatch(original -> {
-            Table table = catalog.findTable(original.getKey().tableId());
-            return original.getValue().stream()
-                    .anyMatch(column -> table == null
-                            || table.storageId() != original.getKey().storageId()
-                            || !table.getVisibleColumns().contains(column));
-        });
+    /** Returns whether {@code after} has dropped or truncated a copied column that, if given, {@code before} has. */
+    boolean isOriginalDiscarded(@Nullable Catalog before, Catalog after) {
+        return columnsByStorage.entrySet().stream()
+                .anyMatch(original -> original.getValue().stream()
+                        .anyMatch(column -> (before == null || hasColumn(before, original.getKey(), column))
+                                && !hasColumn(after, original.getKey(), column)));
+    }
+
+    private static boolean hasColumn(Catalog catalog, ReadFootprint.Storage storage, int column) {
+        Table table = catalog.findTable(storage.tableId());
+        return table != null
+                && table.storageId() == storage.storageId()
+                && table.getVisibleColumns().contains(column);
     }
 
     void clear() {

@@ -2,6 +2,7 @@ package io.lockstep.gateway.session;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.SchemaPublisher.Validation;
+import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -11,10 +12,15 @@ import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.CatalogUndo;
 import io.lockstep.sql.catalog.ChangePreconditions;
+import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.Table;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +85,11 @@ public final class SchemaChanges {
         return !listValidations().isEmpty();
     }
 
+    /** Returns whether the unpublished constraints may hold only with the transaction's uncommitted rows. */
+    boolean checksOwnWrites() {
+        return needsRowChecks() && changesUsedTable();
+    }
+
     /** Publishes the changes together with {@code userChanges}, as the whole transaction. */
     LoopFuture<Void> publishPermanently(List<CatalogChange> userChanges) {
         return publish(() -> SchemaPublisher.publish(
@@ -86,24 +97,60 @@ public final class SchemaChanges {
     }
 
     LoopFuture<Void> publishProvisionally() {
-        return publishProvisionally(/* commitsEarlierChanges= */ false);
+        return publishProvisionally(/* remainingCommit= */ null);
     }
 
     /** Checks the rows against new constraints twice: before the change, and once the shards enforce it, for those written in between. */
-    LoopFuture<Void> publishProvisionally(boolean commitsEarlierChanges) {
+    LoopFuture<Void> publishProvisionally(@Nullable Supplier<LoopFuture<Void>> remainingCommit) {
         Catalog before = getBaseCatalog();
         Catalog after = getLocalCatalog();
         CatalogChange change = createBatch(List.of());
         boolean readsOwnWrites = changesUsedTable();
-        if (readsOwnWrites) {
+        if (checksOwnWrites()) {
             provisionalChanges.recordUseOfOwnWrites();
         }
         Supplier<LoopFuture<Void>> rowCheck = () -> SchemaPublisher.checkRows(listValidations(), readsOwnWrites);
         Supplier<LoopFuture<Void>> verification =
                 () -> session.schema().adoptSchema(before, after).thenCompose(_ -> rowCheck.get());
-        return rowCheck.get()
+        List<Integer> lockedIds = listTablesToLock(remainingCommit != null);
+        return session.schema()
+                .tableLocks()
+                .lockWrites(lockedIds)
+                .thenCompose(_ -> rowCheck.get())
                 .thenCompose(_ -> publish(() -> provisionalChanges.publish(
-                        change, findPredictionBase(), createPreconditions(), commitsEarlierChanges, verification)));
+                        change, findPredictionBase(), createPreconditions(), verification, remainingCommit)));
+    }
+
+    /**
+     * Returns the tables that others must not write even if they only gain constraints. A new foreign key would accept a parent that
+     * this transaction has deleted. After a partial commit, the second check of the rows must not fail.
+     */
+    private List<Integer> listTablesToLock(boolean commitsEarlierChanges) {
+        Catalog before = getBaseCatalog();
+        IntSet usedIds = session.coordinator().rows().getUsedTableIds();
+        Set<Integer> lockedIds = new TreeSet<>();
+        for (Table table : getLocalCatalog().listChangedTables(before)) {
+            Table original = before.findTable(table.id());
+            if (original == null) {
+                continue;
+            }
+            List<Integer> newParentIds = table.foreignKeys().stream()
+                    .filter(key -> !original.foreignKeys().contains(key))
+                    .map(ForeignKey::parentTableId)
+                    .filter(id -> before.findTable(id) != null)
+                    .toList();
+            if (commitsEarlierChanges) {
+                lockedIds.addAll(newParentIds);
+            }
+            // A deletion can also have cascaded to the parent.
+            if (commitsEarlierChanges
+                    || newParentIds.stream()
+                            .anyMatch(id -> Arrays.stream(ShardPlan.listLockGroup(before, id))
+                                    .anyMatch(usedIds::contains))) {
+                lockedIds.add(table.id());
+            }
+        }
+        return needsRowChecks() && session.coordinator().rows().hasWrites() ? List.copyOf(lockedIds) : List.of();
     }
 
     /** Runs {@code attempt}. A block repeats it while it conflicts with a table lock; a statement is bound again instead. */
@@ -176,10 +223,7 @@ public final class SchemaChanges {
     }
 
     private ChangePreconditions createPreconditions() {
-        return new ChangePreconditions(
-                ChangePreconditions.collectRelationNames(getBaseCatalog(), getLocalCatalog()),
-                null,
-                session.findAuthor(Privilege.ADMIN));
+        return ChangePreconditions.create(getBaseCatalog(), getLocalCatalog(), session.findAuthor(Privilege.ADMIN));
     }
 
     private CatalogChange createBatch(List<CatalogChange> userChanges) {

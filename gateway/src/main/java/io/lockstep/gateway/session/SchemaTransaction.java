@@ -20,6 +20,7 @@ import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.TableLock;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The DDL of a session's current transaction, with its table locks, as one participant of the commit. */
@@ -159,7 +160,8 @@ public final class SchemaTransaction implements SchemaParticipant {
 
     @Override
     public boolean hasMovedData() {
-        return provisionalChanges.mayHaveMovedData();
+        // After a drop, a guess would refuse the early commit.
+        return provisionalChanges.hasMovedData() || (provisionalChanges.mayHaveMovedData() && !discardsData());
     }
 
     @Override
@@ -170,6 +172,11 @@ public final class SchemaTransaction implements SchemaParticipant {
     @Override
     public boolean changesUsers() {
         return !userChanges.isEmpty();
+    }
+
+    @Override
+    public boolean dropsRelations() {
+        return provisionalChanges.dropsRelations();
     }
 
     @Override
@@ -189,6 +196,19 @@ public final class SchemaTransaction implements SchemaParticipant {
         if (!changesRelations && userChanges.isEmpty()) {
             return LoopFuture.DONE;
         }
+        checkCommit(catalog, changesRelations);
+        RowParticipant rows = session.coordinator().rows();
+        if (!provisionalChanges.isActive() && !rows.isActive() && !pending.needsRowChecks()) {
+            return changesRelations ? pending.publishPermanently(userChanges.listChanges()) : publishUserChanges();
+        }
+        boolean precedesRows = !provisionalChanges.isActive() && pending.precedesRowChanges();
+        return publishRemainingChanges(pending).thenCompose(_ -> {
+            commitsBeforeRows = rows.hasWrites() && !canCommitInShard() && shouldCommitBeforeRows(precedesRows);
+            return commitsBeforeRows ? pinUsedTables() : LoopFuture.DONE;
+        });
+    }
+
+    private void checkCommit(Catalog catalog, boolean changesRelations) {
         commitPreconditions = new ChangePreconditions(
                 Map.of(),
                 null,
@@ -199,37 +219,33 @@ public final class SchemaTransaction implements SchemaParticipant {
         commitPreconditions.checkCatalog(catalog);
         // Without a commit point, nothing else validates them before the rows commit.
         var _ = catalog.apply(new CatalogChange.Batch(userChanges.listChanges()));
-        RowParticipant rows = session.coordinator().rows();
-        if (!provisionalChanges.isActive() && !rows.isActive() && !pending.needsRowChecks()) {
-            return changesRelations ? pending.publishPermanently(userChanges.listChanges()) : publishUserChanges();
-        }
-        if (rows.hasWrites() && !canCommitInShard() && commitsRowsBetweenChanges()) {
-            commitsBeforeRows = false;
-            return pinUsedTables()
-                    .thenCompose(_ -> rows.prepare())
-                    .thenCompose(_ -> pending.publishProvisionally(/* commitsEarlierChanges= */ true));
-        }
-        boolean precedesRows = !provisionalChanges.isActive() && pending.precedesRowChanges();
-        return publishRemainingChanges(pending).thenCompose(_ -> {
-            commitsBeforeRows = rows.hasWrites() && !canCommitInShard() && shouldCommitBeforeRows(precedesRows);
-            return commitsBeforeRows ? pinUsedTables() : LoopFuture.DONE;
-        });
     }
 
-    /**
-     * Returns whether the rows may need the published changes, while only the unpublished ones discard data. In that order, a
-     * failure between any two parts loses nothing.
-     */
-    private boolean commitsRowsBetweenChanges() {
+    @Override
+    public boolean commitsAroundRows() {
         return supportsCommitPoints()
+                && hasUnpublishedChanges()
+                && session.coordinator().rows().hasWrites()
+                && !canCommitInShard()
                 && (provisionalChanges.hasDependentWrites() || provisionalChanges.mayHaveMovedData())
                 && !provisionalChanges.dependsOnRows()
-                && discardsData();
+                && (discardsData() || getChanges().checksOwnWrites());
+    }
+
+    @Override
+    public LoopFuture<Void> commitAroundRows(Supplier<LoopFuture<Void>> remainingCommit) {
+        Catalog catalog = session.lane().cluster().metadata().catalog();
+        provisionalChanges.checkInEffect(catalog);
+        checkCommit(catalog, /* changesRelations= */ true);
+        commitsBeforeRows = false;
+        return pinUsedTables()
+                .thenCompose(_ -> session.coordinator().rows().prepare())
+                .thenCompose(_ -> getChanges().publishProvisionally(remainingCommit));
     }
 
     /**
      * Chooses the part that a node failure may leave alone. The changes may hold the copies of what the rows remove, and the rows
-     * those of what the changes discard. What a statement has copied counts for more than what the client may have.
+     * those of what the changes discard. A move through the client is only a guess, which must not divide a refill.
      */
     private boolean shouldCommitBeforeRows(boolean precedesRows) {
         Transaction transaction = session.transaction();
@@ -243,7 +259,7 @@ public final class SchemaTransaction implements SchemaParticipant {
         return !discardsOriginal
                 && !provisionalChanges.discardsOriginalOf(
                         transaction.getClientReads().getOriginals())
-                && (precedesRows || provisionalChanges.mayHaveMovedData() || !provisionalChanges.dependsOnRows());
+                && (precedesRows || !provisionalChanges.dependsOnRows());
     }
 
     /** Refuses a commit in parts that a node failure could leave with neither a copy nor its original, whichever part goes first. */
@@ -359,8 +375,8 @@ public final class SchemaTransaction implements SchemaParticipant {
                         new CatalogChange.Batch(List.of()),
                         null,
                         commitPreconditions,
-                        /* commitsEarlierChanges= */ false,
-                        () -> LoopFuture.DONE);
+                        () -> LoopFuture.DONE,
+                        /* remainingCommit= */ null);
     }
 
     private LoopFuture<Void> publishUserChanges() {

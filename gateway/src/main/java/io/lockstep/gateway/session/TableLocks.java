@@ -13,6 +13,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.plan.WritePlan;
@@ -107,6 +108,18 @@ public final class TableLocks {
                 .toList();
         needsRelease = true;
         return new CatalogChange.LockTables(createLock(pinnedIds));
+    }
+
+    /** Makes the writes of other sessions to {@code tableIds} wait, once a shard enforces a later change of those tables. */
+    LoopFuture<Void> lockWrites(List<Integer> tableIds) {
+        if (tableIds.isEmpty()) {
+            return LoopFuture.DONE;
+        }
+        needsRelease = true;
+        CatalogChange change =
+                new CatalogChange.LockTables(createLock(List.of()).withTableIds(tableIds));
+        return SchemaPublisher.retryConflicts(
+                session, () -> SchemaPublisher.publish(session, change, ChangePreconditions.NONE));
     }
 
     Stream<LockId> streamHeldLocks() {

@@ -41,6 +41,9 @@ public final class Transaction implements TransactionContext {
     /** Unlike {@link #copies}, includes those within one row, whose original a dropped column discards separately. */
     private final RowCopies allCopies = new RowCopies();
 
+    /** Unlike {@link #allCopies}, includes the client's reads and those of writes that have committed early. */
+    private final RowCopies allReads = new RowCopies();
+
     private Consumer<Boolean> finishListener = _ -> {};
     private boolean isContinuedByQuery;
     private boolean mayLastWriteRemoveOriginals;
@@ -131,9 +134,16 @@ public final class Transaction implements TransactionContext {
         }
         if (!session.coordinator().rows().hasWrites()) {
             // The earlier copies have committed.
+            allReads.addOriginalsOf(allCopies);
             allCopies.clear();
         }
         allCopies.addWrite(write, _ -> true);
+    }
+
+    RowCopies collectAllReads() {
+        allReads.addOriginalsOf(allCopies);
+        allReads.addOriginalsOf(clientReads.getOriginals());
+        return allReads;
     }
 
     RowCopies getAllCopies() {
@@ -262,6 +272,7 @@ public final class Transaction implements TransactionContext {
         session.parameters().finishTransaction(isCommitted);
         isolation.reset();
         clientReads.clear();
+        allReads.clear();
         copies.clear();
         allCopies.clear();
         isContinuedByQuery = false;

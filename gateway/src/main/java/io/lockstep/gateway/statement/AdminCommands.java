@@ -52,8 +52,13 @@ final class AdminCommands {
             return LoopFuture.DONE;
         }
         Catalog current = session.lane().cluster().metadata().catalog();
-        return SessionWork.compute(
-                        session, () -> statement.listNoticesIn(base).equals(statement.listNoticesIn(current)))
+        return SessionWork.compute(session, () -> {
+                    List<String> notices = statement.listNoticesIn(base);
+                    // A statement that needs the private changes binds in neither, so any other change may concern it.
+                    return notices == null
+                            ? current.listChangedIds(base).isEmpty()
+                            : notices.equals(statement.listNoticesIn(current));
+                })
                 .thenAccept(isUnchanged -> {
                     if (!isUnchanged) {
                         throw new SqlException(

@@ -158,12 +158,13 @@ final class CompiledStatement {
         return resultFootprint;
     }
 
-    /** Returns the notices of this DDL statement under {@code other}, which name what it skips, or the error of its binding. */
+    /** Returns the notices of this DDL statement under {@code other}, which name what it skips, or null if it fails there. */
+    @Nullable
     List<String> listNoticesIn(Catalog other) {
         try {
             return rebinder.apply(other).command() instanceof Command.Ddl ddl ? ddl.notices() : List.of();
-        } catch (SqlException e) {
-            return List.of(e.error().message());
+        } catch (SqlException _) {
+            return null;
         }
     }
 

@@ -2,6 +2,7 @@ package io.lockstep.gateway.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.SystemViews;
 import io.lockstep.gateway.session.CommittedCatalog;
 import io.lockstep.gateway.session.CommittedSchema;
@@ -12,6 +13,7 @@ import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.runtime.work.WorkMeter;
+import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.analyzer.Analyzer;
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The syntax of one statement, with its most recent compilation. The sessions of one event loop share it. */
 public final class ParsedStatement {
+    private static final SqlError SCHEMA_CHANGED =
+            new SqlError(SqlState.SERIALIZATION_FAILURE, "the schema was changed concurrently");
+
     private static final int MIN_BYTES = 2048;
 
     private final @Nullable Statement syntax;
@@ -136,7 +141,11 @@ public final class ParsedStatement {
                 ? List.of()
                 : session.schema().tableLocks().listOtherProvisionalLocks(catalog);
         BindingContext context = new BindingContext(catalog, locks, isPrivate, timeZone, timestamp);
-        return SessionWork.compute(session, () -> tryCompile(context)).thenCompose(attempt -> switch (attempt) {
+        LoopFuture<Attempt> outcome = Futures.call(() -> SessionWork.compute(session, () -> tryCompile(context)));
+        if (isPrivate) {
+            outcome = outcome.exceptionallyCompose(failure -> explainPrivateFailure(session, context, failure));
+        }
+        return outcome.thenCompose(attempt -> switch (attempt) {
             case Conflict(TableLock lock) -> compileAfterRelease(session, lock, isPrivate);
             case Compilation(CompiledStatement statement, long sizeBytes) -> {
                 planBytes = sizeBytes;
@@ -154,10 +163,32 @@ public final class ParsedStatement {
         });
     }
 
+    /** Fails with 40001 instead of {@code failure} if the statement needs a change of another session, which the private catalog lacks. */
+    private LoopFuture<Attempt> explainPrivateFailure(Session session, BindingContext context, Throwable failure) {
+        Catalog base = session.schema().findPrivateBase();
+        Catalog current = session.transaction().getPublishedCatalog();
+        if (base == null || base.version() == current.version()) {
+            return LoopFuture.failedFuture(failure);
+        }
+        return SessionWork.compute(
+                        session, () -> !canBind(context.withCatalog(base)) && canBind(context.withCatalog(current)))
+                .thenCompose(
+                        isOutdated -> LoopFuture.failedFuture(isOutdated ? new SqlException(SCHEMA_CHANGED) : failure));
+    }
+
+    private boolean canBind(BindingContext context) {
+        try {
+            var _ = bind(context);
+            return true;
+        } catch (SqlException _) {
+            return false;
+        }
+    }
+
     private LoopFuture<CompiledStatement> compileAfterRelease(Session session, TableLock lock, boolean isPrivate) {
         return session.schema().tableLocks().awaitRelease(lock).thenCompose(_ -> {
             if (isPrivate) {
-                throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the schema was changed concurrently");
+                throw new SqlException(SCHEMA_CHANGED);
             }
             Transaction transaction = session.transaction();
             return compile(

@@ -2,6 +2,7 @@ package io.lockstep.gateway.transaction;
 
 import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.runtime.async.LoopFuture;
+import java.util.function.Supplier;
 
 /**
  * The DDL of a transaction. {@link #prepare} publishes it in a form that {@link #abort} can undo. It commits with {@link #commit}, or
@@ -20,6 +21,15 @@ public interface SchemaParticipant extends Participant {
     /** Returns whether the prepared changes, which cannot commit in a shard, must commit before the transaction's rows. */
     boolean commitsBeforeRows();
 
+    /**
+     * Returns whether the flushed rows may need the published changes, while the unpublished ones need the rows. In that order, a
+     * failure between any two parts loses nothing.
+     */
+    boolean commitsAroundRows();
+
+    /** Replaces {@link #prepare}. Commits the published changes, prepares the others, and runs {@code remainingCommit}. */
+    LoopFuture<Void> commitAroundRows(Supplier<LoopFuture<Void>> remainingCommit);
+
     /** Lets other sessions use the changes, after they and the rows have committed. Fails only with 08007, if the old users may still be in effect. */
     LoopFuture<Void> finishCommit();
 
@@ -33,6 +43,9 @@ public interface SchemaParticipant extends Participant {
     boolean mayLastWriteMoveData();
 
     boolean changesUsers();
+
+    /** Returns whether an abort would restore a dropped table, view, index or sequence. */
+    boolean dropsRelations();
 
     /** Returns whether an abort would restore dropped or truncated rows or columns. */
     boolean discardsData();

@@ -198,7 +198,8 @@ public final class TransactionCoordinator {
 
     /** An early commit of the DDL must not take away what a rollback has to restore, or the locks of a block. */
     private boolean canCommitMovedData() {
-        return !schema.discardsData() && !(isInBlock() && (schema.changesUsers() || rows.hasKeyWithoutWrites()));
+        return !schema.discardsData()
+                && !(isInBlock() && (schema.changesUsers() || schema.dropsRelations() || rows.hasKeyWithoutWrites()));
     }
 
     /**
@@ -355,7 +356,15 @@ public final class TransactionCoordinator {
 
     /** Runs the statements and publishes the schema changes, all of which a rollback can undo, and then commits both. */
     private LoopFuture<Void> commitRowsAndSchema() {
-        return rows.flush().thenCompose(_ -> schema.prepare()).thenCompose(_ -> {
+        return rows.flush()
+                .thenCompose(_ -> schema.commitsAroundRows()
+                        ? schema.commitAroundRows(
+                                () -> rows.prepare().thenCompose(_ -> runCommit(this::commitInTwoParts)))
+                        : prepareSchemaAndCommit());
+    }
+
+    private LoopFuture<Void> prepareSchemaAndCommit() {
+        return schema.prepare().thenCompose(_ -> {
             if (!schema.needsConfirmation() || !rows.hasWrites()) {
                 return (rows.isActive() ? commitRows() : LoopFuture.DONE)
                         .thenCompose(

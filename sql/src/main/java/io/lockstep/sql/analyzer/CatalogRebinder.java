@@ -81,7 +81,7 @@ public final class CatalogRebinder {
                         lock.reservedNames(),
                         lock.cascadingTableIds(),
                         lock.commitPoint(),
-                        lock.hiddenTableIds());
+                        lock.completeUndo());
     }
 
     private CatalogObject rebindRelation(CatalogObject relation) {

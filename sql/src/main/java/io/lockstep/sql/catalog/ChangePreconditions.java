@@ -1,10 +1,12 @@
 package io.lockstep.sql.catalog;
 
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -18,14 +20,26 @@ import org.jspecify.annotations.Nullable;
  * @param relationNames by id, the names under which the change has found the relations that it alters or starts to use
  * @param lockOwnerId a transaction whose compensation lock the controller must not have released
  * @param author null if the change needs no privilege
+ * @param droppedViewHashes by id, the hashes of the queries of dropped views. A replaced view may no longer be part of a CASCADE
  */
 public record ChangePreconditions(
         Map<Integer, String> relationNames,
         @Nullable UUID lockOwnerId,
-        @Nullable Author author) {
+        @Nullable Author author,
+        Map<Integer, Long> droppedViewHashes) {
     public static final ChangePreconditions NONE = requireLock(null);
 
     private static final String STALE_BINDING_DETAIL = "The statement was bound to its earlier definition.";
+
+    public ChangePreconditions {
+        // Absent from the requests of earlier releases.
+        droppedViewHashes = Objects.requireNonNullElse(droppedViewHashes, Map.of());
+    }
+
+    public ChangePreconditions(
+            Map<Integer, String> relationNames, @Nullable UUID lockOwnerId, @Nullable Author author) {
+        this(relationNames, lockOwnerId, author, Map.of());
+    }
 
     /** The user who makes a change. */
     public record Author(int userId, String name, Privilege requiredPrivilege) {
@@ -43,8 +57,23 @@ public record ChangePreconditions(
         return new ChangePreconditions(Map.of(), lockOwnerId, null);
     }
 
-    /** Returns the {@link #relationNames} of the change from {@code before} to {@code after}. */
-    public static Map<Integer, String> collectRelationNames(Catalog before, Catalog after) {
+    /** Returns the preconditions of the change from {@code before} to {@code after}. */
+    public static ChangePreconditions create(Catalog before, Catalog after, @Nullable Author author) {
+        Map<Integer, Long> hashes = new TreeMap<>();
+        for (int id : after.listChangedIds(before)) {
+            View view = before.findView(id);
+            if (view != null && after.findView(id) == null) {
+                hashes.put(id, hashQuery(view));
+            }
+        }
+        return new ChangePreconditions(collectRelationNames(before, after), null, author, hashes);
+    }
+
+    private static long hashQuery(View view) {
+        return Hashing.farmHashFingerprint64().hashUnencodedChars(view.sql()).asLong();
+    }
+
+    private static Map<Integer, String> collectRelationNames(Catalog before, Catalog after) {
         Set<Integer> ids = new TreeSet<>(after.listChangedIds(before));
         for (CatalogObject changed : after.listDefinitions(ids)) {
             List<Integer> previousIds = Relations.listReferencedIds(before.findDefinition(changed.id()));
@@ -85,7 +114,9 @@ public record ChangePreconditions(
                     "the transaction has lost its table locks, because this node was unreachable");
         }
         for (CatalogObject relation : catalog.listDefinitions(new TreeSet<>(relationNames.keySet()))) {
-            if (!relation.name().equals(relationNames.get(relation.id()))) {
+            Long hash = droppedViewHashes.get(relation.id());
+            if (!relation.name().equals(relationNames.get(relation.id()))
+                    || (hash != null && relation instanceof View view && hash != hashQuery(view))) {
                 throw createStaleBindingError(relation);
             }
         }
@@ -94,6 +125,6 @@ public record ChangePreconditions(
     /** Returns these preconditions with only the names of the relations {@code ids}. */
     public ChangePreconditions retainRelations(Set<Integer> ids) {
         return new ChangePreconditions(
-                new TreeMap<>(Maps.filterKeys(relationNames, ids::contains)), lockOwnerId, author);
+                new TreeMap<>(Maps.filterKeys(relationNames, ids::contains)), lockOwnerId, author, droppedViewHashes);
     }
 }

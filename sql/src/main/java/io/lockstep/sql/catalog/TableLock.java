@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param reservedNames the former names of renamed relations, which others may not take
  * @param cascadingTableIds the tables from which others may not delete, because that would cascade through an uncommitted key
  * @param commitPoint present while the owner commits
- * @param hiddenTableIds the new tables that the undo no longer discards, but whose rows the owner is still committing
+ * @param completeUndo present if {@code undo} omits changes that have committed ahead of the owner's rows, and stay hidden until then
  */
 public record TableLock(
         UUID ownerId,
@@ -36,7 +36,7 @@ public record TableLock(
         List<String> reservedNames,
         List<Integer> cascadingTableIds,
         @Nullable CommitPoint commitPoint,
-        List<Integer> hiddenTableIds) {
+        @Nullable UndoRecord completeUndo) {
     /**
      * What decides whether a transaction's provisional changes last.
      *
@@ -54,13 +54,12 @@ public record TableLock(
         pinnedIds = Objects.requireNonNullElse(pinnedIds, List.of());
         reservedNames = Objects.requireNonNullElse(reservedNames, List.of());
         cascadingTableIds = Objects.requireNonNullElse(cascadingTableIds, List.of());
-        hiddenTableIds = Objects.requireNonNullElse(hiddenTableIds, List.of());
     }
 
     /** Returns a lock of the transaction {@code ownerId} that only keeps the definitions of {@code pinnedIds} as they are. */
     public static TableLock createPin(UUID ownerId, int nodeId, long incarnation, List<Integer> pinnedIds) {
         return new TableLock(
-                ownerId, nodeId, incarnation, List.of(), null, pinnedIds, List.of(), List.of(), null, List.of());
+                ownerId, nodeId, incarnation, List.of(), null, pinnedIds, List.of(), List.of(), null, null);
     }
 
     /** Returns whether another session's write to {@code tableId} has to wait. */
@@ -101,39 +100,43 @@ public record TableLock(
 
     /** Returns the tables that the owner has provisionally created or truncated, which nobody else may read yet. */
     public List<Integer> listRefilledTableIds(Catalog catalog) {
-        return undo == null
+        UndoRecord changes = getHiddenChanges();
+        return changes == null
                 ? List.of()
-                : undo.changedIds().stream()
+                : changes.changedIds().stream()
                         .map(catalog::findTable)
                         .filter(Objects::nonNull)
-                        .filter(this::hidesRows)
+                        .filter(changes::discardsRows)
                         .map(Table::id)
                         .toList();
     }
 
-    private boolean hidesRows(Table table) {
-        return (undo != null && undo.discardsRows(table)) || hiddenTableIds.contains(table.id());
+    private @Nullable UndoRecord getHiddenChanges() {
+        return completeUndo == null ? undo : completeUndo;
     }
 
     /** Returns whether the result of {@code plan}, which is bound against {@code catalog}, could show the owner's changes. */
     public boolean blocksRead(Catalog catalog, Plan plan) {
-        if (undo == null) {
+        UndoRecord changes = getHiddenChanges();
+        if (changes == null) {
             return false;
         }
-        return UndoValidator.scansAny(catalog, plan, listReplacedIds(catalog, undo))
+        return UndoValidator.scansAny(catalog, plan, listReplacedIds(catalog, changes))
                 || Plans.getScans(plan).stream()
                         .anyMatch(scan -> scan instanceof Plan.TableScan(Table table, List<Integer> columns)
-                                && undo.changesColumns(table, columns));
+                                && changes.changesColumns(table, columns));
     }
 
     /** Like {@link #blocksRead}, for all rows and columns of the table or view {@code relationId}. */
     public boolean blocksFeed(Catalog catalog, int relationId) {
         View view = catalog.findView(relationId);
         Table table = catalog.findTable(relationId);
-        return undo != null
+        UndoRecord changes = getHiddenChanges();
+        return changes != null
                 && (table != null
-                        ? hidesRows(table) || undo.changesColumns(table, table.getVisibleColumns())
-                        : view != null && UndoValidator.dependsOn(catalog, relationId, listReplacedIds(catalog, undo)));
+                        ? changes.discardsRows(table) || changes.changesColumns(table, table.getVisibleColumns())
+                        : view != null
+                                && UndoValidator.dependsOn(catalog, relationId, listReplacedIds(catalog, changes)));
     }
 
     /** Returns the tables and views whose rows are not those that a rollback leaves. */
@@ -147,6 +150,20 @@ public record TableLock(
         return commitPoint == null ? List.of() : commitPoint.userChanges();
     }
 
+    public TableLock withTableIds(List<Integer> newTableIds) {
+        return new TableLock(
+                ownerId,
+                nodeId,
+                incarnation,
+                newTableIds,
+                undo,
+                pinnedIds,
+                reservedNames,
+                cascadingTableIds,
+                commitPoint,
+                completeUndo);
+    }
+
     TableLock withCommitPoint(@Nullable CommitPoint newCommitPoint) {
         return new TableLock(
                 ownerId,
@@ -158,7 +175,7 @@ public record TableLock(
                 reservedNames,
                 cascadingTableIds,
                 newCommitPoint,
-                hiddenTableIds);
+                completeUndo);
     }
 
     /** Returns this lock with an undo that keeps the owner's changes up to {@code catalog}. */
@@ -173,7 +190,7 @@ public record TableLock(
                 reservedNames,
                 cascadingTableIds,
                 commitPoint,
-                listRefilledTableIds(catalog));
+                undo);
     }
 
     /** Returns this lock after its owner has provisionally changed {@code before} to {@code after}. */
@@ -211,6 +228,6 @@ public record TableLock(
                 reservedNames,
                 List.copyOf(cascadingIds),
                 commitPoint,
-                hiddenTableIds);
+                completeUndo == null ? null : completeUndo.extend(before, after));
     }
 }

@@ -45,6 +45,11 @@ public record UndoRecord(List<Integer> changedIds, Catalog originals) {
         return CatalogUndo.discardsData(originals, catalog.retainRelations(changedIds));
     }
 
+    /** Returns whether the undo restores a table, view, index or sequence that {@code catalog} has dropped. */
+    public boolean restoresRelations(Catalog catalog) {
+        return originals.listDefinitions().stream().anyMatch(original -> catalog.findRelation(original.id()) == null);
+    }
+
     /** Returns the tables in which a deletion would miss rows, index entries or constraints that the undo restores. */
     public Set<Integer> listRestoredParentIds(Catalog catalog) {
         Catalog restored = catalog.withDefinitions(originals.listDefinitions());

@@ -184,6 +184,42 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
         assertThat(owner.query(statement)).isEqualTo("ERROR 40001");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            DROP INDEX by_name              | CREATE INDEX IF NOT EXISTS by_name ON versions (k, version)
+            ALTER TABLE shops ADD extra int | SELECT extra FROM shops
+            CREATE OR REPLACE MATERIALIZED VIEW keys AS SELECT k FROM orders | DROP TABLE carts CASCADE; COMMIT
+            """)
+    void blockThatMissedAConcurrentChangeCanBeRetried(String concurrentDdl, String statements) {
+        other.execute(
+                "CREATE TABLE carts (k int PRIMARY KEY)",
+                "CREATE TABLE orders (k int PRIMARY KEY)",
+                "CREATE MATERIALIZED VIEW keys AS SELECT k FROM carts",
+                "CREATE INDEX by_name ON shops (k, name)");
+        owner.execute("BEGIN", "ALTER TABLE migrations RENAME TO versions");
+        other.execute(concurrentDdl);
+
+        assertThat(owner.query(statements)).isEqualTo("ERROR 40001");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "20", "40", "60", "80", "100", "150", "200"})
+    void newForeignKeyAcceptsNoChildOfAParentThatItsTransactionDeletes(int delayMillis) {
+        owner.execute(
+                "CREATE TABLE steps (k int PRIMARY KEY, migration int)",
+                "BEGIN",
+                "DELETE FROM migrations WHERE k = 1",
+                "ALTER TABLE steps ADD FOREIGN KEY (migration) REFERENCES migrations");
+        delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(20));
+        owner.sendQuery("COMMIT");
+        simulation.runFor(Duration.ofMillis(100 + delayMillis));
+
+        other.query("INSERT INTO steps VALUES (2, 1)");
+
+        String orphanCount = owner.awaitResult().isEmpty() ? other.query("SELECT count(*) FROM steps") : "0";
+        assertThat(orphanCount).isEqualTo("0");
+    }
+
     @Test
     void crashRollsBackAnUncommittedTable() {
         owner.execute("BEGIN", "CREATE TABLE drafts (id int PRIMARY KEY)", "INSERT INTO drafts VALUES (1)");

@@ -96,6 +96,41 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
         assertThat(session.execute("SELECT count(*) FROM stock")).isEqualTo("10001");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO archive VALUES (1, 1); UPDATE stock SET n = 2",
+                "CREATE TABLE copies (id int PRIMARY KEY); INSERT INTO copies VALUES (1), (2);"
+                        + " INSERT INTO archive SELECT id, n FROM stock JOIN copies USING (id); DELETE FROM stock WHERE id IN (1, 2); DROP TABLE copies"
+            })
+    void truncationOfUnreadRowsCausesNoRefusal(String writes) {
+        session.execute("INSERT INTO stock SELECT g, 1 FROM generate_series(5001, 10001) g");
+
+        session.execute("BEGIN; SELECT * FROM stock LIMIT 1; TRUNCATE archive; " + writes + "; COMMIT");
+
+        assertThat(session.execute("SELECT min(id) FROM archive")).isEqualTo("1");
+    }
+
+    @Test
+    void rollbackRestoresAViewThatWasDroppedBeforeAMove() {
+        session.execute(
+                "CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM stock",
+                "BEGIN; DROP MATERIALIZED VIEW total; ALTER TABLE stock ADD m int; UPDATE stock SET m = n, n = 0",
+                "ROLLBACK");
+
+        assertThat(session.query("TABLE total")).isEqualTo("5000");
+    }
+
+    @Test
+    void rollbackKeepsATotalThatTheClientComputedBeforeItsBlock() {
+        session.execute("BEGIN; UPDATE archive SET n = 5000 WHERE id = 0; DELETE FROM stock", "ROLLBACK");
+
+        String total = session.execute("SELECT (SELECT count(*) FROM stock) + n FROM archive");
+
+        knownBug.expectFailure("but was: \"0\"");
+        assertThat(total).isEqualTo("5000");
+    }
+
     @Test
     void blockUsesANewColumnAfterAMove() {
         session.execute("""
@@ -140,6 +175,9 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
         crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id IN (1, 2, 3)") < 3);
 
         assertThat(reader.queryInt("SELECT count(*) FROM stock")).isBetween(2001, 4999);
+        if (move.contains("generate_series")) {
+            knownBug.expectFailure("expected: \"5000\"");
+        }
         assertThat(reader.execute("SELECT (SELECT sum(n) FROM stock) + (SELECT sum(n) FROM archive)"))
                 .isEqualTo("5000");
     }
@@ -149,6 +187,7 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
             strings = {
                 "ALTER TABLE prices ADD cents int; UPDATE prices SET cents = 100 * price; ALTER TABLE prices DROP price",
                 "CREATE TABLE copies (id int PRIMARY KEY, price int); INSERT INTO copies SELECT id, price FROM prices; DROP TABLE prices",
+                "ALTER TABLE prices ADD cents int; UPDATE prices SET cents = price, version = 2 WHERE version = 1; ALTER TABLE prices DROP price",
                 "ALTER TABLE archive ALTER n DROP NOT NULL; INSERT INTO archive SELECT id, nullif(price, 0) FROM prices; DROP TABLE prices",
                 "CREATE TABLE copies (id int PRIMARY KEY); INSERT INTO copies SELECT id FROM prices EXCEPT SELECT id FROM archive;"
                         + " DELETE FROM archive; DROP TABLE prices"
@@ -194,6 +233,62 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
         assertThat(reader.queryInt("SELECT sum(version) FROM prices")).isBetween(1, 1999);
         assertThat(reader.query("SELECT sum(price), sum(version) + sum(old_version) FROM prices"))
                 .isEqualTo("2000,2000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE prices; INSERT INTO prices SELECT g, 1, 1 FROM generate_series(1, 2000) g",
+                "ALTER TABLE prices ADD cents int; UPDATE prices SET cents = price; ALTER TABLE prices ALTER cents SET NOT NULL"
+            })
+    void crashBesideAVersionRowDividesNoRefillAndBreaksNoConstraint(String migration) {
+        ScriptedSession reader =
+                startPriceMigration("TABLE archive; " + migration + "; UPDATE archive SET n = 1 WHERE id = 0");
+
+        crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id = 0") == 1);
+
+        assertThat(reader.query("SELECT count(*) FROM prices")).isEqualTo("2000");
+        reader.execute("SET lockstep.atomicity = 'per_key'", "UPDATE prices SET price = 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE prices ADD cents int; UPDATE prices SET cents = price; ALTER TABLE prices DROP price",
+                "ALTER TABLE prices ALTER old_version SET NOT NULL"
+            })
+    void crashKeepsAColumnThatTheClientMovedBeforeMoreDdl(String rest) {
+        ScriptedSession reader = startPriceMigration(
+                "ALTER TABLE prices ADD old_version int; TABLE prices; UPDATE prices SET old_version = 1, version = 0; "
+                        + rest);
+
+        crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id = 0") == 1);
+
+        assertThat(reader.query("SELECT sum(version) + sum(old_version) FROM prices"))
+                .isEqualTo("2000");
+    }
+
+    @Test
+    void newColumnIsNotReadBeforeItsBackfillHasCommitted() {
+        ScriptedSession reader = startPriceMigration(
+                "ALTER TABLE prices ADD cents int; UPDATE prices SET cents = price, price = 0; DROP TABLE archive");
+
+        startCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id = 0") == 1);
+
+        assertThat(reader.query("SELECT count(cents) FROM prices")).isEqualTo("2000");
+    }
+
+    @Test
+    void cancellationAfterTheFirstPartDoesNotInterruptTheCommit() {
+        ScriptedSession reader = startPriceMigration(
+                "ALTER TABLE prices ADD cents int; UPDATE prices SET cents = price, price = 0; DROP TABLE archive");
+
+        startCommit(() ->
+                reader.queryInt("SELECT count(*) FROM information_schema.columns WHERE column_name = 'cents'") == 1);
+        session.cancelStatement();
+
+        assertThat(session.awaitResult()).isEmpty();
+        assertThat(reader.query("SELECT count(cents) FROM prices")).isEqualTo("2000");
     }
 
     @Test
@@ -350,11 +445,15 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
     }
 
     private void crashDuringCommit(BooleanSupplier hasCommittedSomeRows) {
+        startCommit(hasCommittedSomeRows);
+        crashGateway();
+    }
+
+    private void startCommit(BooleanSupplier hasCommittedAPart) {
         delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(50));
         session.sendQuery("COMMIT");
-        while (!hasCommittedSomeRows.getAsBoolean() && !session.hasResponse()) {
+        while (!hasCommittedAPart.getAsBoolean() && !session.hasResponse()) {
             simulation.runFor(Duration.ofMillis(1));
         }
-        crashGateway();
     }
 }

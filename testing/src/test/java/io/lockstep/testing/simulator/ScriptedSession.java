@@ -50,6 +50,10 @@ final class ScriptedSession {
         client.sendRequest(messages, SqlClient.NO_TIMEOUT, received -> response = received);
     }
 
+    void cancelStatement() {
+        client.sendCancelRequest();
+    }
+
     void finishCopy() {
         client.continueRequest(new FrontendMessages().addCopyDone());
     }
