@@ -20,7 +20,7 @@ Asking RE2 for each candidate position was rejected: it takes quadratic time for
 ## Cost and limits
 
 Two more passes over the match for each group, which were not measured. A loop such as `(a|a.*b)*` takes quadratic time, and charges the work
-meter. Patterns with over 10 levels of parentheses, or with tokens that the translation and RE2 read differently, keep RE2's division.
+meter. Patterns with over 100 levels of parentheses, or with tokens that the translation and RE2 read differently, keep RE2's division.
 
 ## Test
 

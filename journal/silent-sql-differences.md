@@ -28,8 +28,6 @@ transferred every row under the key.
 
 ## Not fixed
 
-- RE2 reads a bound with a leading zero, as in `a{01}`, as literal text, and refuses a quantified literal brace after a group. A comparison of 36,000 odd
-  patterns with PostgreSQL found both. No fix has been tried.
 - `ON CONFLICT` and `RETURNING` evaluate `nextval` and subqueries in untaken branches, because only the shard sees the row that selects the
   branch. So does an `UPDATE` of the primary key: the plan that reads rows first gave `25000` for a move to another shard key value.
 - So does an `UPDATE` or `DELETE` that does not name the whole primary key. [That part of the fix was undone](branch-made-bulk-write.md).

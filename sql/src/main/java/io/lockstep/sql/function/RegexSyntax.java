@@ -14,10 +14,9 @@ final class RegexSyntax {
     static final int UNBOUNDED = Integer.MAX_VALUE;
 
     /** Bounds the recursion, and the copies that nested repetitions with groups need. */
-    private static final int MAX_DEPTH = 10;
+    static final int MAX_DEPTH = 100;
 
-    /** RE2 reads a bound with a leading zero as literal text. */
-    private static final Pattern BOUND = Pattern.compile("\\{(0|[1-9]\\d{0,3})(,(0|[1-9]\\d{0,3})?)?}\\??");
+    private static final Pattern BOUND = Pattern.compile("\\{(\\d{1,4})(,(\\d{1,4})?)?}\\??");
 
     sealed interface Node {}
 
@@ -36,7 +35,7 @@ final class RegexSyntax {
         this.tokens = new ArrayDeque<>(tokens);
     }
 
-    /** Returns null where the tokens are not those that RE2 reads, as in named groups and octal escapes, and beyond {@link #MAX_DEPTH}. */
+    /** Returns null where the tokens are not those that RE2 reads, as in named groups, and beyond {@link #MAX_DEPTH}. */
     static @Nullable Group tryParse(List<String> tokens, int expectedGroupCount) {
         int depth = 0;
         String previous = "(";
@@ -47,7 +46,6 @@ final class RegexSyntax {
             if (depth < 0
                     || depth > MAX_DEPTH
                     || isMalformedBound
-                    || token.equals("\\0")
                     || (isQuantifier(token) && lacksOperand)) {
                 return null;
             }

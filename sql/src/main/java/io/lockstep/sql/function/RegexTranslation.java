@@ -16,12 +16,14 @@ import java.util.stream.IntStream;
 final class RegexTranslation {
     private static final String ESCAPE = "\\\\(?:x\\p{XDigit}+|u\\p{XDigit}{4}|U\\p{XDigit}{8}|.)";
     private static final Pattern ATOM = Pattern.compile(ESCAPE + "|.", Pattern.DOTALL);
-    private static final Pattern TOKEN = compileTokenPattern("");
+    private static final Pattern TOKEN = compileTokenPattern("", "");
 
     /** A collating element or equivalence class within brackets. In collation C each stands for one character. */
     private static final String ELEMENT = "\\[\\..+?\\.]|\\[=.+?=]|";
 
-    private static final Pattern CORRECTED_TOKEN = compileTokenPattern(ELEMENT);
+    private static final String OCTAL_ESCAPE = "\\\\0[0-7]{0,2}|";
+    private static final Pattern LEADING_ZEROS = Pattern.compile("(?<=[{,])0+(?=\\d)");
+    private static final Pattern CORRECTED_TOKEN = compileTokenPattern(ELEMENT, OCTAL_ESCAPE);
     private static final Pattern CORRECTED_MEMBER = Pattern.compile(ELEMENT + ATOM.pattern(), Pattern.DOTALL);
 
     /**
@@ -52,7 +54,7 @@ final class RegexTranslation {
             if (token.group().equals("[") && ++unclosedBracketCount > 1) {
                 throw RegularExpression.createSyntaxError("missing closing ]");
             }
-            String translated = translateToken(token);
+            String translated = isCorrected ? translateBraces(translateToken(token)) : translateToken(token);
             output.append(isCorrected && translated.equals("|") ? ALTERNATIVE_SEPARATOR : translated);
             if (!translated.equals(NEUTRAL_OPTION)) {
                 tokens.add(translated);
@@ -74,11 +76,24 @@ final class RegexTranslation {
         return text.startsWith("(?") ? translateGroupPrefix(text) : translateAtom(text);
     }
 
-    private static Pattern compileTokenPattern(String furtherMembers) {
+    /** RE2 refuses a quantifier after an unescaped literal brace. */
+    private static String translateBraces(String token) {
+        if (!token.startsWith("{")) {
+            return token;
+        }
+        return token.length() == 1 ? "\\{" : removeLeadingZeros(token);
+    }
+
+    /** RE2 reads a bound with a leading zero as literal text. */
+    static String removeLeadingZeros(String bounds) {
+        return LEADING_ZEROS.matcher(bounds).replaceAll("");
+    }
+
+    private static Pattern compileTokenPattern(String furtherMembers, String furtherAtoms) {
         return Pattern.compile(
                 "(?<bracket>\\[\\^?+]?+(?:" + furtherMembers + "\\[:[^]]*:]|\\\\.|[^]\\\\])*+])"
                         + "|(?<quantifier>(?:[*+?]|\\{\\d+,\\d*})\\??)|\\{\\d+}\\??|\\(\\?(?:<?[=!]|:|[a-z]+\\))|"
-                        + ATOM.pattern(),
+                        + furtherAtoms + ATOM.pattern(),
                 Pattern.DOTALL);
     }
 

@@ -20,6 +20,10 @@ final class RegularExpression {
     private static final long MAX_CACHED_BYTES = 4 << 20;
     private static final long UNITS_PER_INSTRUCTION = 3;
     private static final long AUTOMATON_BYTES_PER_INSTRUCTION = 1000;
+
+    /** Each enclosing repetition with groups copies an instruction. The bytes above cover this many levels. */
+    private static final int AUTOMATON_LEVEL_COUNT = 10;
+
     private static final Pattern REPETITION_BOUND = Pattern.compile("\\{(?:\\d+,)?(\\d{1,4}),?}");
     private static final Cache<Source, RegularExpression> CACHE = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_BYTES)
@@ -34,7 +38,8 @@ final class RegularExpression {
     private record ProgramSize(long instructionCount, long groupCount) {
         /** Each instruction can hold a matcher thread, which has two positions per group. */
         long estimateBytes(Source source) {
-            long automatonBytes = source.splitsGroups() && groupCount > 0 ? AUTOMATON_BYTES_PER_INSTRUCTION : 0;
+            long maxDepth = source.splitsGroups() ? Math.min(groupCount, RegexSyntax.MAX_DEPTH) : 0;
+            long automatonBytes = AUTOMATON_BYTES_PER_INSTRUCTION * Math.ceilDiv(maxDepth, AUTOMATON_LEVEL_COUNT);
             return 1024 + instructionCount * (160 + 2 * Long.BYTES * groupCount + automatonBytes);
         }
     }
@@ -47,7 +52,7 @@ final class RegularExpression {
     private final @Nullable RegexGroups groups;
 
     private RegularExpression(Source source) {
-        size = checkSize(source.text());
+        size = checkSize(source);
         RegexTranslation translation = new RegexTranslation(source.text(), source.ignoresCase(), source.isCorrected());
         hasMixedGreediness = translation.hasGreedyPart() && translation.hasReluctantPart();
         pattern = compilePattern(
@@ -81,7 +86,7 @@ final class RegularExpression {
         String text = source.text();
         RegularExpression expression = CACHE.getIfPresent(source);
         // The charge assumes that most calls hit the cache, whose content varies between the runs of a simulation.
-        long programBytes = (expression == null ? checkSize(text) : expression.size).estimateBytes(source);
+        long programBytes = (expression == null ? checkSize(source) : expression.size).estimateBytes(source);
         WorkMeter meter = WorkMeter.getCurrent();
         // RE2 parses a literal in quadratic time.
         meter.addUnits(programBytes / 4 + (long) text.length() * text.length());
@@ -128,12 +133,14 @@ final class RegularExpression {
     }
 
     /** RE2 unrolls bounded repetitions, so those of groups, which can nest, multiply the size of its program. */
-    private static ProgramSize checkSize(String text) {
+    private static ProgramSize checkSize(Source source) {
+        String text = source.text();
+        String normalized = source.isCorrected() && text.length() <= MAX_LENGTH ? RegexTranslation.removeLeadingZeros(text) : text;
         double groupRepetitionCount = 1;
         long atomRepetitionCount = 0;
-        for (Matcher bound = REPETITION_BOUND.matcher(text); text.length() <= MAX_LENGTH && bound.find(); ) {
+        for (Matcher bound = REPETITION_BOUND.matcher(normalized); text.length() <= MAX_LENGTH && bound.find(); ) {
             int count = Math.max(1, Integer.parseInt(bound.group(1)));
-            if (text.startsWith(")", bound.start() - 1)) {
+            if (normalized.startsWith(")", bound.start() - 1)) {
                 groupRepetitionCount *= count;
             } else {
                 atomRepetitionCount += count;
