@@ -61,7 +61,7 @@ public final class CatalogRebinder {
                 .withFeatureVersion(version);
     }
 
-    static String describeFailure(String definition, RuntimeException cause) {
+    static String describeFailure(String definition, Throwable cause) {
         return definition + " is invalid since an upgrade, and must be replaced or dropped: "
                 + (cause instanceof SqlException refusal ? refusal.error().message() : cause.toString());
     }
@@ -103,7 +103,7 @@ public final class CatalogRebinder {
                 KeyTypes.requireCanonical(
                         Lists.transform(index.getColumns(), rebound.plan().types()::get), "an index");
             }
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             // Also after a defect in a binder, which would otherwise keep the cluster from starting.
             String message = describeFailure("materialized view \"" + view.name() + "\"", e);
             rebound = new View(viewId, view.name(), view.columns(), view.plan(), view.sql(), view.isFlat(), message);

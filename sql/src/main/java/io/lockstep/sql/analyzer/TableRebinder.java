@@ -132,7 +132,7 @@ final class TableRebinder {
                             List::of);
             Expressions.forEachNode(rebound, this::checkConstantArguments);
             return rebound;
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             String sql = source != null
                     ? source.sql()
                     : new ExpressionPrinter(

@@ -24,11 +24,20 @@ final class SubqueryDecorrelator {
             return node;
         }
         Plan result = filter.input();
+        // Consecutive conjuncts share a filter, because later passes recurse once for each node.
+        List<Expression> pendingConjuncts = new ArrayList<>();
         for (Expression conjunct : Expressions.splitConjuncts(filter.predicate())) {
-            Plan join = new SubqueryDecorrelator().convertConjunct(result, conjunct);
-            result = join != null ? join : new Plan.Filter(result, conjunct);
+            Plan join = Expressions.containsSubquery(conjunct)
+                    ? new SubqueryDecorrelator().convertConjunct(Plans.addFilter(result, pendingConjuncts), conjunct)
+                    : null;
+            if (join == null) {
+                pendingConjuncts.add(conjunct);
+            } else {
+                result = join;
+                pendingConjuncts.clear();
+            }
         }
-        return result;
+        return Plans.addFilter(result, pendingConjuncts);
     }
 
     private @Nullable Plan convertConjunct(Plan input, Expression conjunct) {

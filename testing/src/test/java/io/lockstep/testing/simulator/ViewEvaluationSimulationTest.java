@@ -1,5 +1,7 @@
 package io.lockstep.testing.simulator;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.stream.Frame;
@@ -33,6 +35,21 @@ class ViewEvaluationSimulationTest extends ScriptedSimulationBase {
         String result = session.query("SELECT unit_price FROM unit_prices WHERE id = 7");
 
         assertThat(result).isEqualTo("70");
+    }
+
+    @Test
+    void viewMayHaveThousandsOfConjuncts() {
+        String conjuncts = IntStream.range(0, 20_000).mapToObj(value -> "v <> " + value).collect(Collectors.joining(" AND "));
+        session.execute(
+                "CREATE TABLE items (id int PRIMARY KEY, v int)",
+                "CREATE TABLE stock (id int PRIMARY KEY)",
+                "CREATE MATERIALIZED VIEW selected AS SELECT id FROM items JOIN stock USING (id) WHERE " + conjuncts
+                        + " AND v IN (SELECT id FROM stock) AND v <> 20001",
+                "SET lockstep.atomicity = 'per_key'",
+                "INSERT INTO stock VALUES (1), (19999), (20000), (20001)",
+                "INSERT INTO items VALUES (1, -1), (19999, 19999), (20000, 20000), (20001, 20001)");
+
+        assertThat(session.query("SELECT id FROM selected")).isEqualTo("20000");
     }
 
     @Test
