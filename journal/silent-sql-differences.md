@@ -28,7 +28,6 @@ transferred every row under the key.
 
 ## Not fixed
 
-- `ON CONFLICT` and `RETURNING` evaluate `nextval` and subqueries in untaken branches, because only the shard sees the row that selects the
-  branch. So does an `UPDATE` of the primary key: the plan that reads rows first gave `25000` for a move to another shard key value.
-- So does an `UPDATE` or `DELETE` that does not name the whole primary key. [That part of the fix was undone](branch-made-bulk-write.md).
+- A write of several rows evaluates `nextval` and subqueries in [untaken branches](untaken-branches.md).
+- A check with a shift or `to_hex` keeps its integer width, because widening reads no stored row.
 - A cascade may remove the child of a `NO ACTION` key. PostgreSQL's error depends on the order of its triggers, and no orphan remains here.
