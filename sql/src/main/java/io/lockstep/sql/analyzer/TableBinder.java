@@ -197,7 +197,7 @@ final class TableBinder {
         if (isWiderInteger && catalog.featureVersion() >= FeatureVersion.CORRECTED_BINDING) {
             TableRebinder rebinder = new TableRebinder(catalog, catalog.featureVersion(), new TimeZoneSearch());
             Table table = draft.toTable();
-            draft.checks.replaceAll(check -> rebinder.widenCheck(table, ordinal, check));
+            draft.checks.replaceAll(check -> rebinder.widenCheck(table, check));
         }
     }
 

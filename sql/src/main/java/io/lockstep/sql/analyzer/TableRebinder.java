@@ -1,5 +1,8 @@
 package io.lockstep.sql.analyzer;
 
+import io.lockstep.sql.catalog.FeatureVersion;
+import io.lockstep.sql.function.CastContext;
+import io.lockstep.sql.type.TypeKind;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
@@ -43,6 +46,9 @@ final class TableRebinder {
     Table rebindTable(Table table) {
         TableDraft draft = new TableDraft(table);
         draft.checks.replaceAll(check -> rebindCheck(table, check));
+        if (catalog.featureVersion() >= FeatureVersion.CORRECTED_BINDING) {
+            draft.checks.replaceAll(check -> widenCheck(table, check));
+        }
         draft.columns.replaceAll(column -> rebindDefault(table, column));
         return draft.toTable();
     }
@@ -57,30 +63,44 @@ final class TableRebinder {
         return new CheckConstraint(check.name(), condition, check.source());
     }
 
-    /** Makes {@code check} compute in the type to which the integer column {@code ordinal} of {@code table} was widened. */
-    CheckConstraint widenCheck(Table table, int ordinal, CheckConstraint check) {
-        ExpressionSource source = check.source();
-        if (source == null
-                || !Expressions.getReferencedColumns(check.condition()).get(ordinal)
-                || Expressions.anyMatch(check.condition(), TableRebinder::dependsOnIntegerWidth)) {
-            return check;
-        }
+    /** Makes {@code check} compute in the types to which the integer columns of {@code table} were widened. */
+    CheckConstraint widenCheck(Table table, CheckConstraint check) {
         Expression widened = Expressions.rewrite(
                 check.condition(),
-                node -> node instanceof Expression.Column column && column.index() == ordinal
-                        ? new Expression.Column(
-                                ordinal, table.columns().get(ordinal).type())
+                node -> node instanceof Expression.Column(int ordinal, SqlType type) && type.isInteger()
+                        ? new Expression.Column(ordinal, table.columns().get(ordinal).type())
                         : node);
-        try {
-            Expression condition = timeZones.bindLike(
-                    widened,
-                    context ->
-                            bindCheckText(new Analysis(catalog, Map.of(), context, List.of()), table, source, widened),
-                    List::of);
-            return new CheckConstraint(check.name(), condition, source);
-        } catch (SqlException _) {
-            return check; // It calls a function that has no overload for the wider type.
+        if (widened.equals(check.condition()) || Expressions.anyMatch(widened, TableRebinder::dependsOnIntegerWidth)) {
+            return check;
         }
+        try {
+            ExpressionSource source = check.source() != null ? check.source() : recoverSource(table, check.condition());
+            return source == null
+                    ? check
+                    : new CheckConstraint(check.name(), bindCheckLike(table, source, widened), check.source());
+        } catch (SqlException _) {
+            return check; // A function has no overload for the wider type, or the recovered text is not valid.
+        }
+    }
+
+    /** Returns a text for a check that was stored without one, or null unless that text binds to the conjuncts of {@code stored}. */
+    private @Nullable ExpressionSource recoverSource(Table table, Expression stored) {
+        Expression written = Expressions.rewrite(
+                stored, node -> node instanceof Expression.Cast cast && !cast.isExplicit() ? cast.operand() : node);
+        ExpressionSource source = new ExpressionSource(printExpression(table, written), table.name(), Map.of(), Map.of());
+        return Expressions.splitConjuncts(bindCheckLike(table, source, stored)).equals(Expressions.splitConjuncts(stored)) ? source : null;
+    }
+
+    private Expression bindCheckLike(Table table, ExpressionSource source, Expression stored) {
+        return timeZones.bindLike(
+                stored,
+                context -> bindCheckText(new Analysis(catalog, Map.of(), context, List.of()), table, source, stored),
+                List::of);
+    }
+
+    private static String printExpression(Table table, Expression expression) {
+        return new ExpressionPrinter(Lists.transform(table.columns(), column -> Identifiers.quote(column.name())))
+                .print(expression);
     }
 
     /** Such a call could make the check false for stored rows, which widening does not read. */
@@ -122,9 +142,12 @@ final class TableRebinder {
             Expression stored,
             @Nullable ExpressionSource source,
             BiFunction<Analysis, ExpressionSource, Expression> binder) {
+        if (source == null && InvalidDefinition.findMessage(stored).isPresent()) {
+            return stored;
+        }
         try {
             Expression rebound = source == null
-                    ? Expressions.rewrite(stored, this::resolveFunction)
+                    ? Expressions.rewrite(stored, node -> correctCast(resolveFunction(node)))
                     : timeZones.bindLike(
                             stored,
                             context -> binder.apply(
@@ -133,11 +156,7 @@ final class TableRebinder {
             Expressions.forEachNode(rebound, this::checkConstantArguments);
             return rebound;
         } catch (RuntimeException | StackOverflowError e) {
-            String sql = source != null
-                    ? source.sql()
-                    : new ExpressionPrinter(
-                                    Lists.transform(table.columns(), column -> Identifiers.quote(column.name())))
-                            .print(stored);
+            String sql = source != null ? source.sql() : printExpression(table, stored);
             return InvalidDefinition.createFailingExpression(
                     CatalogRebinder.describeFailure(description + " (" + sql + ")", e), stored.type());
         }
@@ -155,6 +174,28 @@ final class TableRebinder {
                         .getSignature(),
                 call.arguments(),
                 call.type());
+    }
+
+    /** A cast has no revisions, so the binder adds its correction around it. A cast of a literal is stored as its result. */
+    private Expression correctCast(Expression node) {
+        if (catalog.featureVersion() < FeatureVersion.CORRECTED_FUNCTIONS) {
+            return node;
+        }
+        SqlType type = node.type();
+        boolean hasCharLength = type.kind() == TypeKind.BPCHAR && type.typmod() >= 0;
+        return switch (node) {
+            case Expression.Literal literal when hasCharLength ->
+                createCast(new Expression.Literal(literal.value(), type.withoutTypmod()), type);
+            case Expression.Cast(Expression operand, SqlType _, boolean isExplicit)
+            when type.is(TypeKind.NAME) || (isExplicit && (hasCharLength || type.isArray())) -> createCast(operand, type);
+            default -> node;
+        };
+    }
+
+    private Expression createCast(Expression operand, SqlType type) {
+        return new Analysis(catalog, Map.of(), EvaluationContext.EMPTY, List.of())
+                .getFactory()
+                .coerce(operand, type, CastContext.EXPLICIT);
     }
 
     /** Throws if a changed function now refuses a constant argument, such as a pattern, whatever text it is applied to. */

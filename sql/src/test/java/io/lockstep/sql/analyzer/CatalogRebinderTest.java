@@ -200,6 +200,33 @@ class CatalogRebinderTest {
                 .isEqualTo("SELECT v.id AS t FROM public.t AS v, ONLY public.\"New\" AS t");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "b::char(3) = 'N1'",
+                "'N1 9GU'::char(3) = 'N1'",
+                "(v > 0)::name = 't'",
+                "v * 2 >= 0",
+                "b <> '' AND coalesce(v, 0) + v BETWEEN 0.5 AND 5000000000"
+            })
+    void upgradeCorrectsACheckWithoutText(String condition) {
+        Catalog released = Catalog.EMPTY.withFeatureVersion(1);
+        for (String sql : List.of(
+                "CREATE TABLE checked (b text PRIMARY KEY, v int, CHECK (" + condition + "))",
+                "ALTER TABLE checked ALTER v TYPE bigint")) {
+            BoundStatement bound =
+                    new Analyzer(released, Map.of(), EvaluationContext.EMPTY).analyze(SqlParser.parse(sql), List.of());
+            released = released.apply(((Command.Ddl) bound.command()).change());
+        }
+        TableDraft draft = new TableDraft((Table) released.findRelation("checked"));
+        draft.checks.replaceAll(check -> new CheckConstraint(check.name(), check.condition(), null));
+
+        Table upgraded = (Table) rebind(released.withDefinitions(List.of(draft.toTable()))).findRelation("checked");
+
+        Evaluator check = ExpressionCompiler.compile(upgraded.checks().getFirst().condition());
+        assertThat(check.evaluate(new Object[] {"N1 9GU", 2_000_000_000L}, EvaluationContext.EMPTY)).isEqualTo(true);
+    }
+
     private void execute(String script) {
         SqlText.split(script).forEach(sql -> schema.apply(schema.bindChange(sql)));
     }
