@@ -13,7 +13,8 @@ removed their exceptions from the manual.
 | A write reads its subqueries before its lock | Fixed. Writes that cannot lock first were listed as a known issue |
 | A check keeps its type after widening * | Fixed, except with a shift or `to_hex`, which now has an expected failure |
 | An upgrade checks no stored row *; long names are cut | No bug: such rows stay and restore, and PostgreSQL does both too |
-| One row or too much output blocks a view; heavy load ends a small node; no deadlock detection without a controller | Listed as known issues |
+| One row or too much output blocks a view; heavy load ends a small node | Listed as known issues |
+| No deadlock is found without a controller leader | Fixed |
 | An old sole controller's disk or emptied seeds start another cluster | Listed as a known issue |
 | Under `per_key`, values and batches commit separately, and a key change shows both rows | Not the default. Split values and the two rows were listed as known issues |
 | A read without a token lags: through a pool, on a node that has just become `up`, or without a controller | No bug: it is a committed prefix, and only tokens promise freshness |

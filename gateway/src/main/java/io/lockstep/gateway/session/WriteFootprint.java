@@ -42,6 +42,8 @@ public record WriteFootprint(
         Plan reads = new Plan.Project(
                 Objects.requireNonNullElse(write.source(), Plans.SINGLE_ROW), write.computedParameters());
         List<WritePlan.Assignment> assignments = listAssignments(write.plan());
+        // The columns of "excluded" follow those of the table, and are no stored data.
+        int columnCount = catalog.getTable(tableId).columns().size();
         boolean isInsert = write.plan() instanceof WritePlan.Insert;
         return new WriteFootprint(
                 target,
@@ -52,7 +54,8 @@ public record WriteFootprint(
                         && !Plans.containsExpression(reads, Expression.Subquery.class::isInstance),
                 assignments.stream().map(WritePlan.Assignment::column).toList(),
                 assignments.stream()
-                        .map(assignment -> Expressions.getReferencedColumns(assignment.value()))
+                        .map(assignment -> Expressions.getReferencedColumns(assignment.value())
+                                .get(0, columnCount))
                         .toList(),
                 List.of());
     }

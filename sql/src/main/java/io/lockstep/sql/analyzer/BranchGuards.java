@@ -52,7 +52,8 @@ final class BranchGuards {
     /** Guards all of {@code expression}, which the shard evaluates only if there is a row that satisfies {@code condition}. */
     Expression guardExpression(Expression expression, Expression condition) {
         Expression predicted = Expressions.substituteColumns(condition, columnValues);
-        return guardNode(expression, extendPath(Expressions.TRUE, isPredictable(predicted) ? predicted : Expressions.TRUE));
+        return guardNode(
+                expression, extendPath(Expressions.TRUE, isPredictable(predicted) ? predicted : Expressions.TRUE));
     }
 
     /** {@code path} holds for the stored row if the shard evaluates {@code node}. The literal TRUE asks for no guard. */
@@ -72,14 +73,17 @@ final class BranchGuards {
                 .map(condition -> Expressions.substituteColumns(condition, columnValues))
                 .takeWhile(BranchGuards::isPredictable)
                 .toList();
-        PrimitiveIterator.OfInt childIndexes = IntStream.iterate(0, index -> index + 1).iterator();
+        PrimitiveIterator.OfInt childIndexes =
+                IntStream.iterate(0, index -> index + 1).iterator();
         return Expressions.mapChildren(
                 node,
                 child -> guardNode(
                         child,
                         conditions.isEmpty()
                                 ? path
-                                : extendPath(path, createBranchTest(conditions, getBranchIndex(node, childIndexes.nextInt())))));
+                                : extendPath(
+                                        path,
+                                        createBranchTest(conditions, getBranchIndex(node, childIndexes.nextInt())))));
     }
 
     /** Returns the conditions of which the first true one selects a branch of {@code node}. */

@@ -1,12 +1,12 @@
 package io.lockstep.sql.analyzer;
 
-import io.lockstep.sql.expression.ComparisonOperator;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Command;
@@ -80,7 +80,9 @@ final class InsertBinder {
             return action;
         }
         BranchGuards guards = new BranchGuards(
-                analysis, Plans.addFilter(scan, equalities), Stream.concat(storedValues.stream(), row.stream()).toList());
+                analysis,
+                Plans.addFilter(scan, equalities),
+                Stream.concat(storedValues.stream(), row.stream()).toList());
         return new OnConflict(
                 action.arbiterId(),
                 Plans.mapAll(

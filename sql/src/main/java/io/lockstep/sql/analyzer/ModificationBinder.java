@@ -98,10 +98,7 @@ final class ModificationBinder {
         }
         boolean needsGatewayPerRow = !(input instanceof Plan.TableScan)
                 || selectsBranchesOnGateway()
-                || Stream.of(
-                                List.of(where),
-                                Lists.transform(assignments, WritePlan.Assignment::value),
-                                returnedValues)
+                || Stream.of(List.of(where), Lists.transform(assignments, WritePlan.Assignment::value), returnedValues)
                         .flatMap(List::stream)
                         .anyMatch(ParameterHoister::needsGatewayPerRow);
         ShardKeyFilter filter = ShardKeyFilter.split(table, where);

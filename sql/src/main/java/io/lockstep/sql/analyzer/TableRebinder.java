@@ -1,8 +1,5 @@
 package io.lockstep.sql.analyzer;
 
-import io.lockstep.sql.catalog.FeatureVersion;
-import io.lockstep.sql.function.CastContext;
-import io.lockstep.sql.type.TypeKind;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
@@ -11,6 +8,7 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.ExpressionSource;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.InvalidDefinition;
 import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.SqlSemantics;
@@ -19,11 +17,13 @@ import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.function.FunctionRegistry;
 import io.lockstep.sql.parser.SqlParser;
 import io.lockstep.sql.plan.ExpressionPrinter;
 import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +68,8 @@ final class TableRebinder {
         Expression widened = Expressions.rewrite(
                 check.condition(),
                 node -> node instanceof Expression.Column(int ordinal, SqlType type) && type.isInteger()
-                        ? new Expression.Column(ordinal, table.columns().get(ordinal).type())
+                        ? new Expression.Column(
+                                ordinal, table.columns().get(ordinal).type())
                         : node);
         if (widened.equals(check.condition()) || Expressions.anyMatch(widened, TableRebinder::dependsOnIntegerWidth)) {
             return check;
@@ -87,8 +88,12 @@ final class TableRebinder {
     private @Nullable ExpressionSource recoverSource(Table table, Expression stored) {
         Expression written = Expressions.rewrite(
                 stored, node -> node instanceof Expression.Cast cast && !cast.isExplicit() ? cast.operand() : node);
-        ExpressionSource source = new ExpressionSource(printExpression(table, written), table.name(), Map.of(), Map.of());
-        return Expressions.splitConjuncts(bindCheckLike(table, source, stored)).equals(Expressions.splitConjuncts(stored)) ? source : null;
+        ExpressionSource source =
+                new ExpressionSource(printExpression(table, written), table.name(), Map.of(), Map.of());
+        return Expressions.splitConjuncts(bindCheckLike(table, source, stored))
+                        .equals(Expressions.splitConjuncts(stored))
+                ? source
+                : null;
     }
 
     private Expression bindCheckLike(Table table, ExpressionSource source, Expression stored) {
@@ -184,10 +189,11 @@ final class TableRebinder {
         SqlType type = node.type();
         boolean hasCharLength = type.kind() == TypeKind.BPCHAR && type.typmod() >= 0;
         return switch (node) {
-            case Expression.Literal literal when hasCharLength ->
-                createCast(new Expression.Literal(literal.value(), type.withoutTypmod()), type);
+            case Expression.Literal literal
+            when hasCharLength -> createCast(new Expression.Literal(literal.value(), type.withoutTypmod()), type);
             case Expression.Cast(Expression operand, SqlType _, boolean isExplicit)
-            when type.is(TypeKind.NAME) || (isExplicit && (hasCharLength || type.isArray())) -> createCast(operand, type);
+            when type.is(TypeKind.NAME) || (isExplicit && (hasCharLength || type.isArray())) ->
+                createCast(operand, type);
             default -> node;
         };
     }

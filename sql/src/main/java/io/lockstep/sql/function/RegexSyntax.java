@@ -43,10 +43,7 @@ final class RegexSyntax {
             depth += isOpening(token) ? 1 : token.equals(")") ? -1 : 0;
             boolean lacksOperand = isOpening(previous) || previous.equals("|") || isQuantifier(previous);
             boolean isMalformedBound = token.length() > 1 && token.startsWith("{") && !isQuantifier(token);
-            if (depth < 0
-                    || depth > MAX_DEPTH
-                    || isMalformedBound
-                    || (isQuantifier(token) && lacksOperand)) {
+            if (depth < 0 || depth > MAX_DEPTH || isMalformedBound || (isQuantifier(token) && lacksOperand)) {
                 return null;
             }
             previous = token;

@@ -135,7 +135,8 @@ final class RegularExpression {
     /** RE2 unrolls bounded repetitions, so those of groups, which can nest, multiply the size of its program. */
     private static ProgramSize checkSize(Source source) {
         String text = source.text();
-        String normalized = source.isCorrected() && text.length() <= MAX_LENGTH ? RegexTranslation.removeLeadingZeros(text) : text;
+        String normalized =
+                source.isCorrected() && text.length() <= MAX_LENGTH ? RegexTranslation.removeLeadingZeros(text) : text;
         double groupRepetitionCount = 1;
         long atomRepetitionCount = 0;
         for (Matcher bound = REPETITION_BOUND.matcher(normalized); text.length() <= MAX_LENGTH && bound.find(); ) {

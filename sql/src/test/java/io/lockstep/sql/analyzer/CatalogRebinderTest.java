@@ -221,10 +221,13 @@ class CatalogRebinderTest {
         TableDraft draft = new TableDraft((Table) released.findRelation("checked"));
         draft.checks.replaceAll(check -> new CheckConstraint(check.name(), check.condition(), null));
 
-        Table upgraded = (Table) rebind(released.withDefinitions(List.of(draft.toTable()))).findRelation("checked");
+        Table upgraded = (Table)
+                rebind(released.withDefinitions(List.of(draft.toTable()))).findRelation("checked");
 
-        Evaluator check = ExpressionCompiler.compile(upgraded.checks().getFirst().condition());
-        assertThat(check.evaluate(new Object[] {"N1 9GU", 2_000_000_000L}, EvaluationContext.EMPTY)).isEqualTo(true);
+        Evaluator check =
+                ExpressionCompiler.compile(upgraded.checks().getFirst().condition());
+        assertThat(check.evaluate(new Object[] {"N1 9GU", 2_000_000_000L}, EvaluationContext.EMPTY))
+                .isEqualTo(true);
     }
 
     private void execute(String script) {

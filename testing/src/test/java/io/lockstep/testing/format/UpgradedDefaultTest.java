@@ -32,7 +32,8 @@ class UpgradedDefaultTest {
     void typedCharLiteralKeepsItsLength() {
         Catalog stored = Codec.of(Catalog.class).decode(Base64.getMimeDecoder().decode(ENCODED_CATALOG));
         Catalog upgraded = CatalogRebinder.rebindCatalog(stored, FeatureVersion.LATEST, _ -> {});
-        TableColumn label = requireNonNull(upgraded.findTable("labels")).columns().getLast();
+        TableColumn label =
+                requireNonNull(upgraded.findTable("labels")).columns().getLast();
         Object value = ExpressionCompiler.compile(requireNonNull(label.defaultValue()))
                 .evaluate(new Object[0], EvaluationContext.EMPTY);
 

@@ -1,7 +1,5 @@
 package io.lockstep.testing.simulator;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.stream.Frame;
@@ -9,6 +7,8 @@ import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.simulation.SimulatedNetwork;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,7 +39,8 @@ class ViewEvaluationSimulationTest extends ScriptedSimulationBase {
 
     @Test
     void viewMayHaveThousandsOfConjuncts() {
-        String conjuncts = IntStream.range(0, 20_000).mapToObj(value -> "v <> " + value).collect(Collectors.joining(" AND "));
+        String conjuncts =
+                IntStream.range(0, 20_000).mapToObj(value -> "v <> " + value).collect(Collectors.joining(" AND "));
         session.execute(
                 "CREATE TABLE items (id int PRIMARY KEY, v int)",
                 "CREATE TABLE stock (id int PRIMARY KEY)",
