@@ -7,6 +7,7 @@ import io.lockstep.gateway.statement.PreparedStatement;
 import io.lockstep.gateway.statement.StatementCache;
 import io.lockstep.gateway.statement.StatementExecutor;
 import io.lockstep.gateway.statement.StatementRegistry;
+import io.lockstep.gateway.transaction.PartialCommits;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.BindMessage;
 import io.lockstep.pgwire.FormatCodes;
@@ -195,7 +196,8 @@ final class ClientHandler implements FrontendHandler {
     public void onError(Throwable failure) {
         // The writes before the failed message have to run first: their replies, or their own error, come before it.
         awaitStep(executor.flushWrites()
-                .handle((_, earlier) -> Futures.toSqlError(earlier == null ? failure : earlier))
+                .handle((_, earlier) -> PartialCommits.chooseError(
+                        earlier == null ? null : Futures.toSqlError(earlier), Futures.toSqlError(failure)))
                 .thenCompose(this::reportError));
     }
 

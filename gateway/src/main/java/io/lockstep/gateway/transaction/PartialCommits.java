@@ -20,11 +20,21 @@ public final class PartialCommits {
     private static final ImmutableSet<String> STATEMENT_ERROR_CLASSES =
             ImmutableSet.of("0A", "21", "22", "23", "25", "26", "2B", "34", "3B", "3F", "42", "54");
 
+    private static final String COMMITTED_PART_PREFIX = " (already committed: ";
+
     private PartialCommits() {}
 
-    /** Returns the earlier of two errors, unless the later one reports an unknown outcome. */
+    /** Returns the earlier of two errors, unless the later one reports an unknown outcome, or alone reports a commit. */
     public static SqlError chooseError(@Nullable SqlError earlier, SqlError later) {
-        return earlier == null || later.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN) ? later : earlier;
+        if (earlier == null || later.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN)) {
+            return later;
+        }
+        return reportsPossibleCommit(later) && !reportsPossibleCommit(earlier) ? later : earlier;
+    }
+
+    private static boolean reportsPossibleCommit(SqlError error) {
+        return error.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN)
+                || error.message().contains(COMMITTED_PART_PREFIX);
     }
 
     /** Runs {@code step}, whose failure then states that {@code committedPart} stays committed. */
@@ -46,7 +56,7 @@ public final class PartialCommits {
         boolean isMisleading = invitesRetry(error);
         return new SqlError(
                 isMisleading ? SqlState.TRANSACTION_RESOLUTION_UNKNOWN : error.sqlState(),
-                error.message() + " (already committed: " + committedPart + ")",
+                error.message() + COMMITTED_PART_PREFIX + committedPart + ")",
                 error.detail(),
                 isMisleading ? FINAL_OUTCOME_HINT : error.hint(),
                 error.position(),

@@ -38,6 +38,17 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void failureUnderTheValueOfAnEarlierWriteReportsTheCommittedRows() {
+        String result = owner.query(
+                "INSERT INTO events VALUES (4, 1); INSERT INTO events SELECT g, 1 FROM generate_series(1, 80000) g");
+        int rowCount = other.queryInt("SELECT count(*) FROM events");
+
+        assertThat(result).isEqualTo("ERROR 23505");
+        assertThat(rowCount).isPositive();
+        assertThat(owner.getErrorMessage()).contains("(already committed: " + rowCount + " rows)");
+    }
+
+    @Test
     void bulkWriteKeepsTheLockOfAnEarlierWrite() {
         owner.execute("BEGIN", "UPDATE accounts SET balance = 0 WHERE id = 1", BULK_WRITE);
         other.execute("SET lock_timeout = '1s'");

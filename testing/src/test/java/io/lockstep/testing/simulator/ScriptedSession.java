@@ -77,6 +77,10 @@ final class ScriptedSession {
         return client.token();
     }
 
+    String getErrorMessage() {
+        return response.message();
+    }
+
     List<Integer> getDescribedColumnCounts() {
         return client.getDescribedColumnCounts();
     }
