@@ -15,4 +15,5 @@ Two more independent model testers found the same cause elsewhere. Each case now
 - `DROP TABLE ... CASCADE` dropped a view that another session had redefined over other tables. The controller compares a hash of each dropped view's query.
 - A column that another session had added gave `42703`. A statement that fails is bound against both catalogs too.
 
-**Test.** In `DdlAtomicitySimulationTest`, `blockSkipsNoStatementBecauseOfItsOutdatedSchema` and `blockThatMissedAConcurrentChangeCanBeRetried`.
+**Test.** In `DdlAtomicitySimulationTest`, `blockSkipsNoStatementBecauseOfItsOutdatedSchema`, `blockThatMissedAConcurrentChangeCanBeRetried` and
+`cascadeDropsNoViewThatWasReplacedBeforeItsCommit`.

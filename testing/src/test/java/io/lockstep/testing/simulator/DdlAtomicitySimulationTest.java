@@ -221,6 +221,16 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void cascadeDropsNoViewThatWasReplacedBeforeItsCommit() {
+        other.execute("CREATE MATERIALIZED VIEW keys AS SELECT k FROM prices");
+        owner.execute("BEGIN", "DROP TABLE prices CASCADE");
+        other.execute("CREATE OR REPLACE MATERIALIZED VIEW keys AS SELECT k FROM shops");
+
+        assertThat(owner.query("COMMIT")).isEqualTo("ERROR 40001");
+        assertThat(owner.query("TABLE keys")).isEqualTo("1");
+    }
+
+    @Test
     void crashRollsBackAnUncommittedTable() {
         owner.execute("BEGIN", "CREATE TABLE drafts (id int PRIMARY KEY)", "INSERT INTO drafts VALUES (1)");
         crashGateway();
