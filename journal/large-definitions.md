@@ -37,3 +37,11 @@ when a build was planned missed a statement that arrived right after a failover.
 An independent model tester of the operator's tools found a regression: a catalog of the previous release that exceeded the limit refused every change feed,
 even of a table with one column. Feeds may now always use an eighth of the limit, which is far below what ended a node. Such a catalog still refuses DDL
 that enlarges a plan, as the upgrade steps say. The test is `smallChangeFeedOpensBesideRestoredPlansAboveTheLimit`.
+
+## Repeated rebuilds
+
+Thirty concurrent `REFRESH` statements of the view of 19,000 rows ended two nodes of 1g. They add nothing to the catalog, but each generation has its own plan,
+and stays for 10 s after it was replaced. A build with large plans now waits while building and retired dataflows hold over half of the limit. Repairs
+and rollbacks do not wait. Such a view can then be rebuilt about three times in 10 s, and cursors on three old generations delay the next rebuild until one closes.
+A first attempt exempted every rebuild of a lagging index, and planned the waiting ones again for each catalog version. The nodes still ended.
+The test is `rebuildsOfALargePlanWaitForEarlierGenerations`.

@@ -64,3 +64,6 @@ A row too large for a projector, an error before the row has a key, and an explo
 skipping the row would answer wrongly. Refusing the write would need every view's joins and aggregates evaluated before each commit, with state that is
 on other nodes and behind. The size limit differs by node, so it cannot become an error row on which replicas must agree.
 `acceptedRowDoesNotBlockAView` is the expected failure.
+
+An error in a filter could be confined to its index key only if that key is computed from the filter's own input, with no join, aggregate or limit above it.
+Otherwise the row could affect any key. That special case needs a new plan and new error rows, and was not built.

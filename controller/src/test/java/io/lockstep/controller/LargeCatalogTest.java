@@ -183,10 +183,7 @@ class LargeCatalogTest {
 
     @Test
     void smallChangeFeedOpensBesideRestoredPlansAboveTheLimit() {
-        View large = cluster.createView(
-                "large",
-                new Plan.Project(
-                        Plans.scanTable(table), List.of(new Expression.Literal("x".repeat(150_000), SqlType.TEXT))));
+        View large = createLargeView();
         // A restore is exempt from the limit, like the catalog of an earlier release.
         List<CatalogChange> changes = new ArrayList<>(List.of(new CatalogChange.Restore(Catalog.EMPTY)));
         for (int index = 0; index < 8; index++) {
@@ -201,6 +198,23 @@ class LargeCatalogTest {
     }
 
     @Test
+    void rebuildsOfALargePlanWaitForEarlierGenerations() {
+        View large = createLargeView();
+        List<ControllerCluster.Result<Long>> results = IntStream.range(0, 6)
+                .mapToObj(_ -> cluster.<Long>startCall(
+                        0, client -> client.rebuild(large.id()).effectiveCut()))
+                .toList();
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+        cluster.createView("small", Plans.scanTable(table));
+
+        // Four plans beside the active one exceed half of the limit of 1 MiB.
+        assertThat(cluster.getMetadata().dataflows().listByRelation(large.id()))
+                .extracting(Dataflow::id)
+                .hasSize(5);
+        results.forEach(cluster::awaitValue);
+    }
+
+    @Test
     void definitionsBeyondTheSizeLimitAreRefusedUntilOneIsDropped() {
         cluster.awaitValue(cluster.startChange(defineLargeTable("first")));
 
@@ -211,6 +225,13 @@ class LargeCatalogTest {
         cluster.awaitValue(cluster.startChange(new CatalogChange.Drop(
                 cluster.getMetadata().catalog().findTable("first").id())));
         cluster.awaitValue(cluster.startChange(defineLargeTable("second")));
+    }
+
+    private View createLargeView() {
+        return cluster.createView(
+                "large",
+                new Plan.Project(
+                        Plans.scanTable(table), List.of(new Expression.Literal("x".repeat(150_000), SqlType.TEXT))));
     }
 
     private static CatalogChange defineLargeTable(String name) {

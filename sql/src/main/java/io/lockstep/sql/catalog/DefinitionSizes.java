@@ -100,7 +100,7 @@ public final class DefinitionSizes {
     }
 
     /** The plan of a dataflow has a copy of the table's or view's definition for each scan. */
-    private Size measurePlan(Plan plan) {
+    public Size measurePlan(Plan plan) {
         Size size = ONE_NODE.plus(
                 switch (plan) {
                     case Plan.TableScan scan -> measureRelation(scan.table().id());

@@ -40,7 +40,7 @@ final class BuildAdmission {
     }
 
     /** Returns whether {@code build} only rebuilds, and one of its indexes has no dataflow that keeps up. */
-    private boolean isRepair(Build build) {
+    boolean isRepair(Build build) {
         return build.change() == null && !build.rebuiltIndexIds().stream().allMatch(this::hasHealthyDataflow);
     }
 

@@ -19,6 +19,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.ChangePreconditions;
+import io.lockstep.sql.catalog.DefinitionSizes;
 import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.UndoValidator;
@@ -219,6 +220,11 @@ public final class BuildCoordinator {
             restoreDefinitions(build, _ -> true);
             return;
         }
+        // Planning all waiting rebuilds for each catalog version would stall the controller.
+        if (build.change() == null && mustAwaitInactivePlans(build, limits.measureIndexes(build.rebuiltIndexIds()))) {
+            storeBuild(build, List.of());
+            return;
+        }
         try {
             BuildPlan plan = plans.get(build.key());
             Build advanced = build;
@@ -288,6 +294,10 @@ public final class BuildCoordinator {
     }
 
     private void startAdmittedDataflows(Build build, BuildPlan plan) {
+        if (mustAwaitInactivePlans(build, plan.planSize())) {
+            storeBuild(build, List.of());
+            return;
+        }
         Set<Integer> startedIndexIds = new HashSet<>(Lists.transform(
                 build.dataflowIds(), id -> metadata.getDataflow(id).indexId()));
         List<DataflowSpec> admitted = plan.specs().stream()
@@ -299,6 +309,16 @@ public final class BuildCoordinator {
         List<Long> dataflowIds = new ArrayList<>(build.dataflowIds());
         admitted.forEach(spec -> dataflowIds.add(placer.startDataflow(spec, draft.latestCut())));
         storeBuild(build, dataflowIds);
+    }
+
+    /** Every rebuild of a lagging index counts as a repair, so only the first of them is exempt. */
+    private boolean mustAwaitInactivePlans(Build build, DefinitionSizes.Size planSize) {
+        return build.dataflowIds().isEmpty()
+                && !build.isRollback()
+                && limits.mustAwaitInactivePlans(planSize)
+                && (!admission.isRepair(build)
+                        || metadata.listDataflows(Dataflow.State.BUILDING).stream()
+                                .anyMatch(other -> build.rebuiltIndexIds().contains(other.indexId())));
     }
 
     private Build storeBuild(Build build, List<Long> dataflowIds) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowMap;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.DefinitionSizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -14,8 +15,10 @@ import java.util.TreeSet;
  *
  * @param specs the dataflows that the build must start
  * @param obsoleteDataflowIds the active dataflows that it replaces, or whose indexes it drops
+ * @param planSize the total size of the plans of {@code specs}
  */
-record BuildPlan(long catalogVersion, List<DataflowSpec> specs, List<Long> obsoleteDataflowIds) {
+record BuildPlan(
+        long catalogVersion, List<DataflowSpec> specs, List<Long> obsoleteDataflowIds, DefinitionSizes.Size planSize) {
     static BuildPlan create(Catalog current, Catalog next, List<Integer> rebuiltIndexIds, DataflowMap dataflows) {
         List<DataflowSpec> specs = new ArrayList<>();
         List<Long> obsoleteIds = new ArrayList<>();
@@ -29,7 +32,11 @@ record BuildPlan(long catalogVersion, List<DataflowSpec> specs, List<Long> obsol
             }
             obsolete.forEach(dataflow -> obsoleteIds.add(dataflow.id()));
         }
-        return new BuildPlan(current.version(), specs, obsoleteIds);
+        DefinitionSizes sizes = new DefinitionSizes(next);
+        DefinitionSizes.Size planSize = specs.stream()
+                .map(spec -> sizes.measurePlan(spec.plan()))
+                .reduce(DefinitionSizes.Size.EMPTY, DefinitionSizes.Size::plus);
+        return new BuildPlan(current.version(), specs, obsoleteIds, planSize);
     }
 
     private static Set<Integer> listAffectedRelationIds(Catalog current, Catalog next, List<Integer> rebuiltIndexIds) {

@@ -44,6 +44,8 @@ final class CatalogLimits {
     /** Change feeds may always use an eighth of the limit on plans, which the catalog of an earlier release can exceed. */
     private static final int FEED_ALLOWANCE_DIVISOR = 8;
 
+    private static final int SMALL_BUILD_DIVISOR = 256;
+
     /** The encoded bytes of some relations, the dataflows that they need, and the size of the plans of those. */
     private record Size(long bytes, long dataflowCount, DefinitionSizes.Size plans) {
         static final Size EMPTY = new Size(0, 0, DefinitionSizes.Size.EMPTY);
@@ -70,6 +72,10 @@ final class CatalogLimits {
     /** The size when this leadership started. Another thread measures it, usually long before the first schema change. */
     private final Supplier<Size> initialSize;
 
+    /** By dataflow id. */
+    private final Map<Long, DefinitionSizes.Size> inactivePlanSizes = new HashMap<>();
+
+    private DefinitionSizes currentSizes;
     private Size recordedGrowth = Size.EMPTY;
     private Map<UUID, Size> growthByBuildId = Map.of();
 
@@ -77,6 +83,7 @@ final class CatalogLimits {
         this.draft = draft;
         metadata = draft.metadata();
         Catalog initial = metadata.catalog();
+        currentSizes = new DefinitionSizes(initial);
         initialSize = Suppliers.memoize(() -> measureCatalog(initial));
         draft.loop().runBlocking(initialSize::get, _ -> {}, _ -> {});
     }
@@ -108,6 +115,30 @@ final class CatalogLimits {
         if (measureChangeFeeds().plus(growth).times(FEED_ALLOWANCE_DIVISOR).exceeds(computePlanLimit())) {
             checkPlanGrowth(growth);
         }
+    }
+
+    DefinitionSizes.Size measureIndexes(List<Integer> indexIds) {
+        return indexIds.stream()
+                .map(id -> currentSizes.measureRelation(DataflowSpec.getRelationId(metadata.catalog(), id)))
+                .reduce(DefinitionSizes.Size.EMPTY, DefinitionSizes.Size::plus);
+    }
+
+    /** Returns whether a build's {@code planSize} is large, while building and retired dataflows hold over half of the limit. */
+    boolean mustAwaitInactivePlans(DefinitionSizes.Size planSize) {
+        DefinitionSizes.Size limit = computePlanLimit();
+        if (!planSize.times(SMALL_BUILD_DIVISOR).exceeds(limit)) {
+            return false;
+        }
+        inactivePlanSizes.keySet().retainAll(metadata.dataflows().keySet());
+        return metadata.dataflows().values().stream()
+                .filter(dataflow -> dataflow.state() != Dataflow.State.ACTIVE
+                        && !dataflow.definition().isChangeFeed())
+                .map(dataflow -> inactivePlanSizes.computeIfAbsent(
+                        dataflow.id(),
+                        _ -> currentSizes.measurePlan(dataflow.definition().plan())))
+                .reduce(DefinitionSizes.Size.EMPTY, DefinitionSizes.Size::plus)
+                .times(2)
+                .exceeds(limit);
     }
 
     private void checkPlanGrowth(DefinitionSizes.Size growth) {
@@ -145,6 +176,7 @@ final class CatalogLimits {
 
     /** Must precede the replacement of the current catalog by {@code next}. */
     void recordChange(Catalog next) {
+        currentSizes = new DefinitionSizes(next);
         recordedGrowth = recordedGrowth.plus(measureGrowth(metadata.catalog(), next));
     }
 
