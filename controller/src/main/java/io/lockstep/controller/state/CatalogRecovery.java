@@ -1,6 +1,7 @@
 package io.lockstep.controller.state;
 
 import com.google.common.collect.Streams;
+import io.lockstep.sql.analyzer.TimeZoneSearch;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.sql.catalog.Catalog;
@@ -126,7 +127,7 @@ final class CatalogRecovery {
                 .filter(check -> check.source() != null
                         && checked.checks().stream()
                                 .anyMatch(other -> other.name().equals(check.name())
-                                        && Objects.equals(other.source(), check.source())))
+                                        && Objects.equals(other.source(), check.source()) && TimeZoneSearch.haveEqualTimestamps(other.condition(), check.condition())))
                 .forEach(checks::add);
         return new Table(
                 checked.id(),

@@ -18,7 +18,7 @@ import java.util.function.Function;
  * Binds a stored definition again without changing its timestamp literals. Those were read in the time zone of a session,
  * which is not stored. So this searches for a zone that reproduces them.
  */
-final class TimeZoneSearch {
+public final class TimeZoneSearch {
     /** No session has this offset, so a literal that depends on the zone has a value of its own here. */
     private static final Context PROBE = new Context(ZoneOffset.ofTotalSeconds(1));
 
@@ -71,6 +71,11 @@ final class TimeZoneSearch {
             throw new SqlException(SqlState.INVALID_DATETIME_FORMAT, "no time zone reproduces its timestamp literals");
         }
         return partialMatch;
+    }
+
+    /** Returns whether two bindings of one text read its timestamp literals alike. */
+    public static boolean haveEqualTimestamps(Expression first, Expression second) {
+        return Set.copyOf(listTimestampLiterals(List.of(first))).equals(Set.copyOf(listTimestampLiterals(List.of(second))));
     }
 
     private List<ZoneId> listZones() {

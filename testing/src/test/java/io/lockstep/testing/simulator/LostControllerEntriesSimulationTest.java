@@ -308,6 +308,30 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
         assertThat(countChecks(forceRecovery())).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"UTC, 0", "Asia/Tokyo, 1"})
+    void checkWithTheSameTextStaysOnlyInTheSameTimeZone(String timeZone, int expectedCheckCount) {
+        startWithOneControllerNode(FeatureVersion.LATEST);
+        ScriptedSession session = openSession(0);
+        String addCheck = "ALTER TABLE orders ADD CONSTRAINT is_recent CHECK (placed_at >= '2024-01-01')";
+        session.execute(
+                "SET TIME ZONE 'Asia/Tokyo'",
+                "CREATE TABLE orders (id int PRIMARY KEY, placed_at timestamptz)",
+                "INSERT INTO orders VALUES (1, '2024-01-01')",
+                addCheck);
+        runForSeconds(5);
+        simulation.node(DATA_NODE_ID).crash();
+        runForSeconds(10);
+        session.execute(
+                "SET TIME ZONE '" + timeZone + "'",
+                "DELETE FROM orders WHERE id = 1",
+                "ALTER TABLE orders DROP CONSTRAINT is_recent",
+                addCheck);
+        runForSeconds(5);
+
+        assertThat(countChecks(forceRecovery())).isEqualTo(expectedCheckCount);
+    }
+
     private void moveSchemaFiles(String sourceSuffix, String targetSuffix) throws IOException {
         runForSeconds(2);
         simulation.node(DATA_NODE_ID).kill();
