@@ -17,7 +17,9 @@ public enum Service {
     /** Bound on every lane, so that forwarded reads use every event loop. */
     VIEW_READ(2, 7),
     GATEWAY(2, 8),
-    AUDIT(3, 9);
+    AUDIT(3, 9),
+    /** Bound on one lane of every event loop, because any other loop may be blocked. */
+    WATCHDOG(0, 10);
 
     private final int lane;
     private final int endpointId;

@@ -113,6 +113,7 @@ public final class Node {
         ClusterView cluster = joined.clusterView();
         StatusReporter reporter = joined.statusReporter();
         reporter.addCaughtUpCondition(() -> !isShuttingDown);
+        LongTaskExchange.start(runtime, cluster);
         if (config.hasRole(Role.SHARD)) {
             shardLanes.startShards(
                     stores,

@@ -38,6 +38,7 @@ import io.lockstep.runtime.PeerAdmission;
 import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.runtime.work.TaskOwner;
+import io.lockstep.runtime.work.TaskTracker;
 import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.List;
 import java.util.Map;
@@ -146,7 +147,7 @@ public final class ControllerLeader {
                 responder.accept(new ControllerMessage.RetryLater("this node to rejoin the cluster"));
             // Another leader may have run the command, so this one cannot report that it failed.
             case ControllerMessage.Execute execute
-            when draft.loop().taskTracker().wasStuck(new TaskOwner.ControllerRequest(execute.requestId())) ->
+            when wouldBlockLoop(execute.requestId()) ->
                 responder.accept(new ControllerMessage.RetryLater("a leader that this command has not stopped before"));
             case ControllerMessage.Execute execute
             when !commitResolver.tryResolve(execute.command()) ->
@@ -173,6 +174,12 @@ public final class ControllerLeader {
             default ->
                 LOG.warn("Ignoring unexpected {} from {}", request.getClass().getName(), sender);
         }
+    }
+
+    private boolean wouldBlockLoop(UUID requestId) {
+        TaskOwner owner = new TaskOwner.ControllerRequest(requestId);
+        TaskTracker tracker = draft.loop().taskTracker();
+        return tracker.wasStuck(owner) || tracker.isBlockingPeer(owner, draft.loop()::nowNanos);
     }
 
     /** Handles the commit of this leader's oldest uncommitted proposal, after it was applied. */

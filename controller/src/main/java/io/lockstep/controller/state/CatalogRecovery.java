@@ -1,9 +1,9 @@
 package io.lockstep.controller.state;
 
 import com.google.common.collect.Streams;
-import io.lockstep.sql.analyzer.TimeZoneSearch;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.replication.LogPosition;
+import io.lockstep.sql.analyzer.TimeZoneSearch;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.CatalogUndo;
@@ -127,7 +127,8 @@ final class CatalogRecovery {
                 .filter(check -> check.source() != null
                         && checked.checks().stream()
                                 .anyMatch(other -> other.name().equals(check.name())
-                                        && Objects.equals(other.source(), check.source()) && TimeZoneSearch.haveEqualTimestamps(other.condition(), check.condition())))
+                                        && Objects.equals(other.source(), check.source())
+                                        && TimeZoneSearch.haveEqualTimestamps(other.condition(), check.condition())))
                 .forEach(checks::add);
         return new Table(
                 checked.id(),

@@ -1,12 +1,16 @@
 package io.lockstep.runtime.system;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.system.transport.SystemEventLoop;
+import io.lockstep.runtime.work.LongTask;
 import io.lockstep.runtime.work.TaskOwner;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class LoopWatchdog {
     /** Exceeds the time for which a request waits for a leader, so its resends normally end before a node restarts. */
     static final long MAX_TASK_CPU_NANOS = SECONDS.toNanos(30);
+
+    /** A peer must learn of a long task before the election that it causes, which takes at least 0.9 s. */
+    static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+    private static final long LONG_TASK_CPU_NANOS = MILLISECONDS.toNanos(20);
 
     /** The task that a loop was running at the last check. */
     private static final class TaskSample {
@@ -68,10 +77,26 @@ final class LoopWatchdog {
 
     void checkLoops() {
         samples.forEach(TaskSample::updateUsage);
+        reportLongTasks();
         samples.stream()
                 .filter(sample -> sample.usedCpuNanos > maxTaskCpuNanos)
                 .findFirst()
                 .ifPresent(this::reportStuckTask);
+    }
+
+    private void reportLongTasks() {
+        SystemEventLoop reporter =
+                Collections.min(samples, Comparator.comparingLong(sample -> sample.usedCpuNanos)).loop;
+        for (TaskSample sample : samples) {
+            if (sample.owner != null && sample.usedCpuNanos > LONG_TASK_CPU_NANOS && !sample.loop.equals(reporter)) {
+                LongTask task = new LongTask(sample.owner, isStuck(sample));
+                reporter.execute(() -> reporter.taskTracker().reportLongTask(task));
+            }
+        }
+    }
+
+    private boolean isStuck(TaskSample sample) {
+        return sample.usedCpuNanos > maxTaskCpuNanos / 2;
     }
 
     private void reportStuckTask(TaskSample stuck) {
@@ -91,7 +116,7 @@ final class LoopWatchdog {
     private List<TaskOwner> listStuckOwners() {
         List<TaskOwner> owners = new ArrayList<>();
         for (TaskSample sample : samples) {
-            if (sample.owner != null && sample.usedCpuNanos > maxTaskCpuNanos / 2) {
+            if (sample.owner != null && isStuck(sample)) {
                 owners.add(sample.owner);
             }
         }

@@ -1,6 +1,7 @@
 package io.lockstep.runtime.system;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Iterators;
@@ -104,7 +105,11 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
 
     public void start() {
         loops.forEach(SystemEventLoop::start);
-        var _ = watchdogExecutor.scheduleWithFixedDelay(watchdog::checkLoops, 1, 1, SECONDS);
+        var _ = watchdogExecutor.scheduleWithFixedDelay(
+                watchdog::checkLoops,
+                LoopWatchdog.CHECK_INTERVAL_NANOS,
+                LoopWatchdog.CHECK_INTERVAL_NANOS,
+                NANOSECONDS);
     }
 
     public InetSocketAddress listenForPeers(InetSocketAddress address) throws IOException {

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.system.transport.ComputeThreads;
 import io.lockstep.runtime.system.transport.SystemEventLoop;
+import io.lockstep.runtime.work.LongTask;
 import io.lockstep.runtime.work.TaskOwner;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,8 +27,7 @@ class LoopWatchdogTest {
     private static final long LIMIT_NANOS = MILLISECONDS.toNanos(200);
 
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-    private final SystemEventLoop loop = new SystemEventLoop(
-            "loop", Runnable::run, Runnable::run, new ComputeThreads(1, new MemoryPool("test", 1)), failures::add);
+    private final SystemEventLoop loop = createLoop();
     private LoopWatchdog watchdog;
 
     @BeforeEach
@@ -59,6 +59,25 @@ class LoopWatchdogTest {
     }
 
     @Test
+    void reportsALongTaskOnAnotherLoop(@TempDir Path directory) throws IOException {
+        SystemEventLoop otherLoop = createLoop();
+        List<LongTask> tasks = new CopyOnWriteArrayList<>();
+        otherLoop.taskTracker().setLongTaskListener(tasks::add);
+        watchdog = new LoopWatchdog(List.of(loop, otherLoop), new SystemDisk(directory), LIMIT_NANOS, failures::add);
+        TaskOwner owner = new TaskOwner.ShardRequest(1, 2, 3);
+        otherLoop.start();
+        try {
+            CompletableFuture.runAsync(() -> {}, otherLoop).join();
+            startTask(owner, () -> consumeCpu(LIMIT_NANOS)).join();
+            CompletableFuture.runAsync(() -> {}, otherLoop).join();
+        } finally {
+            otherLoop.stop();
+        }
+
+        assertThat(tasks).containsExactly(new LongTask(owner, /* isStuck= */ true));
+    }
+
+    @Test
     void ignoresTimeWithoutCpuUsage() {
         startTask(
                         new TaskOwner.Index(1),
@@ -76,6 +95,11 @@ class LoopWatchdogTest {
                 .forEach(CompletableFuture::join);
 
         assertThat(failures).isEmpty();
+    }
+
+    private SystemEventLoop createLoop() {
+        return new SystemEventLoop(
+                "loop", Runnable::run, Runnable::run, new ComputeThreads(1, new MemoryPool("test", 1)), failures::add);
     }
 
     private CompletableFuture<Void> startTask(TaskOwner owner, Runnable work) {

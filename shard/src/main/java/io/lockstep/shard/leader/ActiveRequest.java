@@ -29,10 +29,11 @@ final class ActiveRequest {
     private final ClientRequests client;
     private final ClientRequests.Slot slot;
 
-    ActiveRequest(Request message, Address sender, ClientRequests client, ClientRequests.Slot slot) {
+    ActiveRequest(
+            Request message, Address sender, TaskOwner taskOwner, ClientRequests client, ClientRequests.Slot slot) {
         this.message = message;
         this.sender = sender;
-        this.taskOwner = new TaskOwner.ShardRequest(message.clientId(), message.shardId(), message.sequence());
+        this.taskOwner = taskOwner;
         this.client = client;
         this.slot = slot;
         this.sizeBytes = OVERHEAD_BYTES

@@ -9,6 +9,7 @@ import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.work.Computation;
+import io.lockstep.runtime.work.TaskOwner;
 import io.lockstep.runtime.work.TaskTracker;
 import io.lockstep.shard.change.RowKey;
 import io.lockstep.shard.execution.CompiledPlan;
@@ -57,6 +58,11 @@ public final class ShardLeader {
     }
 
     public void onRequest(Address sender, Request message) {
+        TaskTracker tracker = services.loop.taskTracker();
+        TaskOwner owner = new TaskOwner.ShardRequest(message.clientId(), message.shardId(), message.sequence());
+        if (tracker.isBlockingPeer(owner, services.loop::nowNanos)) {
+            return; // The client retransmits it.
+        }
         ClientRequests client = responses.getClient(
                 message.clientId(),
                 services.retainedResults,
@@ -72,8 +78,7 @@ public final class ShardLeader {
             }
             return;
         }
-        ActiveRequest request = new ActiveRequest(message, sender, client, slot);
-        TaskTracker tracker = services.loop.taskTracker();
+        ActiveRequest request = new ActiveRequest(message, sender, owner, client, slot);
         if (tracker.wasStuck(request.taskOwner)) {
             if (!answerFromHistory(request)) {
                 respond(request, ShardResult.ofError(state.shardId(), StuckTaskErrors.REQUEST));

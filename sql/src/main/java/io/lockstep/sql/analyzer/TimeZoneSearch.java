@@ -75,7 +75,8 @@ public final class TimeZoneSearch {
 
     /** Returns whether two bindings of one text read its timestamp literals alike. */
     public static boolean haveEqualTimestamps(Expression first, Expression second) {
-        return Set.copyOf(listTimestampLiterals(List.of(first))).equals(Set.copyOf(listTimestampLiterals(List.of(second))));
+        return Set.copyOf(listTimestampLiterals(List.of(first)))
+                .equals(Set.copyOf(listTimestampLiterals(List.of(second))));
     }
 
     private List<ZoneId> listZones() {

@@ -58,6 +58,9 @@ public final class FeatureVersion {
     /** A client without a link to a shard's leader sends its requests through another replica. */
     public static final int RELAYED_REQUESTS = 2;
 
+    /** A node tells the other replicas of a group which request is blocking its event loop. */
+    public static final int LONG_TASK_REPORTS = 2;
+
     public static final int LATEST = 2;
 
     public static final VersionRange SUPPORTED = new VersionRange(OLDEST, LATEST);

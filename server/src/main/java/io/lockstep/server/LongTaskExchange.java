@@ -1,0 +1,59 @@
+package io.lockstep.server;
+
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.runtime.Endpoint;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.work.LongTask;
+import io.lockstep.runtime.work.TaskOwner;
+import io.lockstep.sql.catalog.FeatureVersion;
+import java.util.List;
+
+/** Tells a group's other replicas which request is blocking an event loop, so that its resend does not block the next leader. */
+final class LongTaskExchange {
+    private final NodeRuntime runtime;
+    private final ClusterView cluster;
+
+    private LongTaskExchange(NodeRuntime runtime, ClusterView cluster) {
+        this.runtime = runtime;
+        this.cluster = cluster;
+    }
+
+    static void start(NodeRuntime runtime, ClusterView cluster) {
+        var exchange = new LongTaskExchange(runtime, cluster);
+        for (int lane = 0; lane < runtime.loopCount(); lane++) {
+            Endpoint endpoint = runtime.network()
+                    .bind(
+                            Service.WATCHDOG.addressOn(runtime.nodeId(), lane),
+                            (_, message) -> exchange.recordTask((LongTask) message));
+            runtime.loop(lane).taskTracker().setLongTaskListener(task -> exchange.sendTask(endpoint, task));
+        }
+    }
+
+    private void sendTask(Endpoint endpoint, LongTask task) {
+        ClusterMetadata metadata = cluster.metadata();
+        if (metadata.catalog().featureVersion() < FeatureVersion.LONG_TASK_REPORTS) {
+            return;
+        }
+        List<Integer> replicaIds = switch (task.owner()) {
+            case TaskOwner.ShardRequest request ->
+                metadata.shards().get(request.shardId()).hostNodeIds();
+            case TaskOwner.ControllerRequest _ -> metadata.controller().hostNodeIds();
+            // The replicas of a projector evaluate a row at the same time.
+            case TaskOwner.Index _ -> List.of();
+        };
+        replicaIds.stream()
+                .filter(nodeId -> nodeId != runtime.nodeId())
+                .forEach(nodeId -> endpoint.send(Service.WATCHDOG.addressOn(nodeId), task));
+    }
+
+    private void recordTask(LongTask task) {
+        EventLoop loop = runtime.loop(
+                task.owner() instanceof TaskOwner.ShardRequest request
+                        ? cluster.metadata().getShardLane(runtime.nodeId(), request.shardId())
+                        : Service.CONTROLLER.lane());
+        loop.execute(() -> loop.taskTracker().recordPeerTask(task, loop.nowNanos()));
+    }
+}
