@@ -39,9 +39,10 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
 
     @Test
     void failureUnderTheValueOfAnEarlierWriteReportsTheCommittedRows() {
+        // A primary key of one column needs no sort, so batches commit before the input ends.
         String result = owner.query(
-                "INSERT INTO events VALUES (4, 1); INSERT INTO events SELECT g, 1 FROM generate_series(1, 80000) g");
-        int rowCount = other.queryInt("SELECT count(*) FROM events");
+                "INSERT INTO accounts VALUES (4, 1); INSERT INTO accounts SELECT g, 1 FROM generate_series(2, 80000) g");
+        int rowCount = other.queryInt("SELECT count(*) FROM accounts WHERE id > 1");
 
         assertThat(result).isEqualTo("ERROR 23505");
         assertThat(rowCount).isPositive();
