@@ -13,8 +13,8 @@ also took a check for a new one if a wider column type or an upgrade had only bo
 unless a transaction still locks the table. Checks with the same source text counted as the same check.
 
 Another independent model tester then defined a check again in another time zone, and the recovery kept it over rows that violate it. The names must now be
-equal too, and an upgrade or a wider column must lie in between. `checkThatWasDefinedAgainInAnotherTimeZoneIsRemoved` shows it. A replica that missed both
-such a change and the new definition still cannot tell them apart.
+equal too, and an upgrade or a wider column must lie in between. `checkThatWasDefinedAgainInAnotherTimeZoneIsRemoved` shows it. For a replica that missed both
+such a change and the new definition, [the timestamps decide](forced-recovery-keeps-redefined-check.md).
 
 **Rejected.** Writing no file below version 2 would keep constraints that the surviving rows do violate. The catalog version in each shard's
 log would be exact, but the recovery chooses its catalog before the state stores are open.
