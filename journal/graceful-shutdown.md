@@ -53,4 +53,30 @@ Three nodes of 1g were restarted nine times in each run, each as soon as the pre
 
 So the stall still occurs with many connections on busy cores. The benchmark's times include its own queue; in that run the slowest write of six
 separate sessions on the other nodes took 2.8 s. The delay grows with the load on the cores, which fits the cause above, but these runs were not profiled and nothing was changed.
-No test shows it, because it needs real compilers and an assertion on elapsed time.
+
+## A profile, and why the stall stays
+
+We repeated the run with 768 write connections, and read each thread's `schedstat` every second. The machine's load average was 28 to 67.
+The table has the slowest write of six separate sessions, and of the benchmark. No run reached 10 s.
+
+| Cores; loops per node | At the first stop, whose successors are warm | At later stops | The benchmark |
+| --- | --- | --- | --- |
+| 4; 1 | 0.26 s | 1.8 s | 2.4 s |
+| 4; 4 | 0.69 s | 3.2 s | 4.9 s |
+| 4; 4, with `--route` | 0.75 s | 3.6 s | 3.9 s |
+| 3; 1 | 0.46 s | 2.3 s | 2.9 s |
+| 3; 1, with [longer slices for clients](clients-starve-during-catch-up.md) | 0.29 s | 3.0 s | 3.9 s |
+
+The first stop closes as many connections as the others, so the cold successor makes the difference. In the seconds after a later stop, its compiler
+threads took 0.4 to 1 core, and its event loops were runnable without a core for 30 to 80% of the time. The longer slices did not help.
+
+A node is ready once its replicas have caught up, and gets leaderships only from then on. `RollingRestartSimulationTest` shows this as an expected failure:
+the node leads none of 24 shards when it is ready, and 13 after the next stop. With 15 s between the two, the same check passes.
+
+No remedy was built, because each breaks something else:
+
+- Delaying `/health/ready` until the leaderships are back contradicts its documented meaning. Under load it would also keep a node that can serve
+  out of its load balancer for 20 s or more.
+- Handing shards over one at a time does not fit in the 5 s of a shutdown.
+- Giving all shards to the node that has run longest overloads that one, which is also the next to stop.
+- A lower priority for the compiler [prolongs the slow period](tail-latency.md), and [the AOT cache](warm-up.md#the-compiler) holds no compiled code.
