@@ -316,7 +316,7 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
         String addCheck = "ALTER TABLE orders ADD CONSTRAINT is_recent CHECK (placed_at >= '2024-01-01')";
         session.execute(
                 "SET TIME ZONE 'Asia/Tokyo'",
-                "CREATE TABLE orders (id int PRIMARY KEY, placed_at timestamptz)",
+                "CREATE TABLE orders (id int PRIMARY KEY, placed_at timestamptz, amount int)",
                 "INSERT INTO orders VALUES (1, '2024-01-01')",
                 addCheck);
         runForSeconds(5);
@@ -326,6 +326,7 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
                 "SET TIME ZONE '" + timeZone + "'",
                 "DELETE FROM orders WHERE id = 1",
                 "ALTER TABLE orders DROP CONSTRAINT is_recent",
+                "ALTER TABLE orders ALTER amount TYPE bigint",
                 addCheck);
         runForSeconds(5);
 
