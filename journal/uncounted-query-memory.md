@@ -13,6 +13,9 @@ and refuse each other. So this search ran one kind at a time on one node of 1g: 
 **Cost.** A query over wide view rows now waits for up to 60 s, like a table scan, instead of failing at once, and may read a page twice. A node of 1g refuses
 further scans of large views with `53200` at some 230 to 300 concurrent ones, and stops prefetching when `sessions` is half full.
 
-**Test.** `ConcurrentQueryMemoryIT`.
+At first that was checked only when a read started. An independent model tester's 48 scans of a 5 MB view all passed the check, and their prefetched pages left
+no room for the needed ones. It is now checked when a page arrives, too.
+
+**Test.** `ConcurrentQueryMemoryIT` and `ViewPrefetchSimulationTest`.
 
 **What remains.** The [reserve](memory-reserve.md) is still not strict, by design. No load is known that ends a node, so there is no expected failure.

@@ -240,7 +240,7 @@ final class IndexRowSource implements RowSource {
                     return tryAdmitWidePage(pageBytes);
                 }
                 memory.reserve(pageBytes, "a page of a view");
-            } else if (isWide || !memory.tryReserve(pageBytes)) {
+            } else if (isWide || memory.isScarce(pageBytes) || !memory.tryReserve(pageBytes)) {
                 mayPrefetch = false;
                 return false;
             }
