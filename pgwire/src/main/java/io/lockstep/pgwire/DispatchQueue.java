@@ -25,6 +25,9 @@ public final class DispatchQueue {
     private static final long MIN_SLICE_NANOS = MICROSECONDS.toNanos(150);
     private static final long MAX_SLICE_NANOS = MILLISECONDS.toNanos(1);
 
+    /** Well below the interval of Raft's heartbeats, which the same loop may send. */
+    private static final long MAX_SHORT_TURN_SLICE_NANOS = MILLISECONDS.toNanos(25);
+
     /** A connection with input. */
     interface Source {
         /** Dispatches up to {@link #MAX_MESSAGES_PER_TURN} messages, and returns their count. */
@@ -72,9 +75,13 @@ public final class DispatchQueue {
 
     private void runSlice() {
         long nowNanos = loop.nowNanos();
+        long otherWorkNanos = nowNanos - scheduledNanos;
         // As long as the work before it, so that a build or a scan does not starve the clients.
-        long sliceNanos = Math.clamp(nowNanos - scheduledNanos, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
-        nowNanos = runTurns(shortTurns, nowNanos, sliceNanos);
+        long sliceNanos = Math.clamp(otherWorkNanos, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
+        // While many replicas catch up, an iteration takes tens of milliseconds. With a slice of 1 ms, a request would
+        // wait for about one iteration per connection.
+        long shortTurnSliceNanos = Math.clamp(otherWorkNanos / 2, sliceNanos, MAX_SHORT_TURN_SLICE_NANOS);
+        nowNanos = runTurns(shortTurns, nowNanos, shortTurnSliceNanos);
         nowNanos = runTurns(longTurns, nowNanos, sliceNanos);
         isScheduled = false;
         scheduleSlice(nowNanos);

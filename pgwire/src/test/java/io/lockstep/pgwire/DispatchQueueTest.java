@@ -38,6 +38,31 @@ class DispatchQueueTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"true, 1, 1", "true, 39, 20", "true, 5000, 25", "false, 39, 1"})
+    void sliceOfShortTurnsGrowsWithTheOtherWork(boolean isShort, int otherWorkMillis, int expectedTurnCount) {
+        StringBuilder events = new StringBuilder();
+        loop.pause();
+        for (int i = 0; i < 100; i++) {
+            queue.add(
+                    new DispatchQueue.Entry(_ -> {
+                        events.append('T');
+                        // Each turn takes 1 ms, in which the loop runs nothing else.
+                        loop.pause();
+                        simulation.runFor(Duration.ofMillis(1));
+                        loop.resume();
+                        loop.execute(() -> events.append('O'));
+                        return 1;
+                    }),
+                    isShort);
+        }
+        simulation.runFor(Duration.ofMillis(otherWorkMillis));
+        loop.resume();
+        simulation.runUntil(() -> events.indexOf("O") >= 0, Duration.ofSeconds(1));
+
+        assertThat(events.indexOf("O")).as("turns before the next other task").isEqualTo(expectedTurnCount);
+    }
+
+    @ParameterizedTest
     @CsvSource({"150, 1000, 52", "150, 0, 0", "10, 1000, 0"})
     void overloadNeedsBothDelayAndQueuedWork(int connectionCount, int delayMillis, int expectedOverloadedCount) {
         List<Boolean> turns = new ArrayList<>();
