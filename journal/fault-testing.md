@@ -179,6 +179,35 @@ was 29, 18 and 21 ms at niceness 5, against 27, 22 and 21 ms at 13, side by side
 `VisibilityChecker` checked no read in the four local histories where we counted, and 385 here. Even those were an accident: the recorder listed the node states through the
 node that was cut off, which kept reporting all nodes `up`. A longer partition would raise a false alarm that way.
 
+## Local repeats of the seeds 7301 and 9137
+
+The scripts of both runs were not kept. `testing/src/test/python` rebuilds them from this file and the manual: all 12 and 14 faults, the same seeds, the unchanged recorder
+and checkers, and the refilling and inserting clients. The order, most durations, the nodes' memory, the data size and the load of seed 9137 were not recorded, so we chose them before the first run.
+The recorder's drains depend on its retries, so the schedule itself changes `projector_partitions` at second 478.
+
+```sh
+taskset -c 26-31 python3 testing/src/test/python/run_schedule.py machines OUTPUT_DIRECTORY   # seed 7301
+taskset -c 26-31 python3 testing/src/test/python/run_schedule.py signals OUTPUT_DIRECTORY    # seed 9137, six pauses of 36 s
+```
+
+These are all the full runs. `lockstep verify` and the table clients passed in each, the load got no wrong answer, and no node logged an error.
+
+| Commit | Seed | Load average, 32 cores | Writes | All `up` at second | Last required success after | Load that timed out | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6b861440 | 7301 | 18 to 72 | 21,353 | 576 | 29.3 s | 32% | Passed |
+| 6b861440 | 9137 | 43 to 82 | 17,496 | 509 | **31.1 s** | 9% | **Failed `AvailabilityChecker`** |
+| 41523f9f with [the fix](clients-starve-during-catch-up.md) | 9137 | 21 to 39 | 24,362 | 590 | 11.6 s | 12% | Passed |
+| The same | 7301 | 19 to 102 | 17,200 | 628 | 29.3 s | 38% | Passed |
+
+`WholeRebuildChecker`, which seed 9137 once failed, passed in all. With seed 7301, the busiest node used at least 90% of its core in 61 and 66 of 70 intervals of 10 s.
+
+**The disk faults are real.** At 20 operations per second, an fsync took 563 and 616 ms, against 3 and 2 ms just before. Each power loss shortened a node's files by 66 kB to 10.7 MB.
+As a control, we ran the nodes under `libeatmydata`, which skips fsync. The power loss then destroyed the whole cluster, with its acknowledged writes.
+The device has no volatile cache of its own, so it keeps what the file system has written without a flush.
+
+**A fault of the harness.** In the first set-up, a node stopped on a corrupt table file before any fault. The loop device had `--direct-io`. A test without Lockstep
+then read back half of 4,270 concurrently written files wrongly, and none of 3,014 without that option.
+
 ## Wrong guesses
 
 - **Stalling a shard between a commit and its cut.** Pausing its replicas right after the acknowledgement lost the race 20 times
