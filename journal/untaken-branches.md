@@ -11,8 +11,11 @@ an untaken branch did so too, or failed in its subquery.
 conditions that lead to it. The write therefore locks before it reads, like any other with a subquery. The shard still selects the branch, and fails
 with `40001` if it needs a skipped value, so a wrong prediction cannot store a null. Only the first 32 values of a clause are guarded.
 
-**Cost.** Such a statement takes a lock and a read before its write. That includes an upsert with a scalar subquery or `current_setting` in its
-`DO UPDATE`. It was not measured.
+**Cost.** Such a statement takes a lock and a read before its write.
+
+**Undone in part.** That first included an upsert with only `nextval` or `current_setting` in its `DO UPDATE`. An independent model tester's concurrent batches
+of those deadlocked: 2 succeeded in 4 s, instead of 1,621. A gap in a sequence is the lesser harm, so an upsert is guarded only if it locks first anyway.
+`PerKeyAtomicitySimulationTest.upsertWithASequenceValueTakesNoLockBeforeItsCommit` shows it.
 
 **Test.** Six rows of `sql-differences.csv`, and the table `drafts` in `edge-cases.sql`.
 

@@ -50,6 +50,18 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void upsertWithASequenceValueTakesNoLockBeforeItsCommit() {
+        String upsert = "INSERT INTO accounts VALUES (%d, 0) ON CONFLICT (id) DO UPDATE SET balance = nextval('ids');";
+        other.execute("CREATE SEQUENCE ids", "SET lockstep.atomicity = 'per_key'", "BEGIN", "INSERT INTO accounts VALUES (2, 0)");
+        owner.sendQuery(upsert.formatted(1) + upsert.formatted(2));
+        runForSeconds(1);
+
+        other.execute("UPDATE accounts SET balance = 5 WHERE id = 1", "COMMIT");
+
+        assertThat(owner.awaitResult()).isEmpty();
+    }
+
+    @Test
     void bulkWriteKeepsTheLockOfAnEarlierWrite() {
         owner.execute("BEGIN", "UPDATE accounts SET balance = 0 WHERE id = 1", BULK_WRITE);
         other.execute("SET lock_timeout = '1s'");
