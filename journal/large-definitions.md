@@ -44,4 +44,6 @@ Thirty concurrent `REFRESH` statements of the view of 19,000 rows ended two node
 and stays for 10 s after it was replaced. A build with large plans now waits while building and retired dataflows hold over half of the limit. Repairs
 and rollbacks do not wait. Such a view can then be rebuilt about three times in 10 s, and cursors on three old generations delay the next rebuild until one closes.
 A first attempt exempted every rebuild of a lagging index, and planned the waiting ones again for each catalog version. The nodes still ended.
+An independent model tester then showed that one refresh and an unrelated idle reader blocked the `TRUNCATE` of a table with a view of 3,000 constants. So a build that
+needs at most a quarter of the remaining limit does not wait.
 The test is `rebuildsOfALargePlanWaitForEarlierGenerations`.

@@ -206,6 +206,7 @@ class LargeCatalogTest {
                 .toList();
         cluster.simulation.runFor(Duration.ofSeconds(3));
         cluster.createView("small", Plans.scanTable(table));
+        createViewWithConstant("medium", 10_000);
 
         // Four plans beside the active one exceed half of the limit of 1 MiB.
         assertThat(cluster.getMetadata().dataflows().listByRelation(large.id()))
@@ -228,10 +229,14 @@ class LargeCatalogTest {
     }
 
     private View createLargeView() {
+        return createViewWithConstant("large", 150_000);
+    }
+
+    private View createViewWithConstant(String name, int length) {
         return cluster.createView(
-                "large",
+                name,
                 new Plan.Project(
-                        Plans.scanTable(table), List.of(new Expression.Literal("x".repeat(150_000), SqlType.TEXT))));
+                        Plans.scanTable(table), List.of(new Expression.Literal("x".repeat(length), SqlType.TEXT))));
     }
 
     private static CatalogChange defineLargeTable(String name) {

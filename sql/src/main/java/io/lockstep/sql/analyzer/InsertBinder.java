@@ -70,7 +70,10 @@ final class InsertBinder {
 
     /** Makes the gateway compute its parts of {@code action} only if {@code row} has a conflict. */
     private OnConflict guardConflictAction(OnConflict action, List<Expression> row) {
-        List<Expression> expressions = Stream.concat(Stream.of(action.condition()), action.assignments().stream().map(WritePlan.Assignment::value)).toList();
+        List<Expression> expressions = Stream.concat(
+                        Stream.of(action.condition()),
+                        action.assignments().stream().map(WritePlan.Assignment::value))
+                .toList();
         if (LockKeyPlanner.countTableScans(new Plan.Project(Plans.SINGLE_ROW, expressions)) == 0) {
             // A guard would make the write lock first, and so make batches of plain upserts deadlock.
             return action;

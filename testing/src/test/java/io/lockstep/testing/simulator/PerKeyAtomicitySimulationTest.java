@@ -52,7 +52,11 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
     @Test
     void upsertWithASequenceValueTakesNoLockBeforeItsCommit() {
         String upsert = "INSERT INTO accounts VALUES (%d, 0) ON CONFLICT (id) DO UPDATE SET balance = nextval('ids');";
-        other.execute("CREATE SEQUENCE ids", "SET lockstep.atomicity = 'per_key'", "BEGIN", "INSERT INTO accounts VALUES (2, 0)");
+        other.execute(
+                "CREATE SEQUENCE ids",
+                "SET lockstep.atomicity = 'per_key'",
+                "BEGIN",
+                "INSERT INTO accounts VALUES (2, 0)");
         owner.sendQuery(upsert.formatted(1) + upsert.formatted(2));
         runForSeconds(1);
 

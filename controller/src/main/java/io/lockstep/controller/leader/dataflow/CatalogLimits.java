@@ -46,6 +46,9 @@ final class CatalogLimits {
 
     private static final int SMALL_BUILD_DIVISOR = 256;
 
+    /** Any reader's cut can retain replaced plans, so a build may always use a quarter of what they leave of the limit. */
+    private static final int REMAINDER_DIVISOR = 4;
+
     /** The encoded bytes of some relations, the dataflows that they need, and the size of the plans of those. */
     private record Size(long bytes, long dataflowCount, DefinitionSizes.Size plans) {
         static final Size EMPTY = new Size(0, 0, DefinitionSizes.Size.EMPTY);
@@ -130,15 +133,15 @@ final class CatalogLimits {
             return false;
         }
         inactivePlanSizes.keySet().retainAll(metadata.dataflows().keySet());
-        return metadata.dataflows().values().stream()
+        DefinitionSizes.Size inactive = metadata.dataflows().values().stream()
                 .filter(dataflow -> dataflow.state() != Dataflow.State.ACTIVE
                         && !dataflow.definition().isChangeFeed())
                 .map(dataflow -> inactivePlanSizes.computeIfAbsent(
                         dataflow.id(),
                         _ -> currentSizes.measurePlan(dataflow.definition().plan())))
-                .reduce(DefinitionSizes.Size.EMPTY, DefinitionSizes.Size::plus)
-                .times(2)
-                .exceeds(limit);
+                .reduce(DefinitionSizes.Size.EMPTY, DefinitionSizes.Size::plus);
+        return inactive.times(2).exceeds(limit)
+                && inactive.plus(planSize.times(REMAINDER_DIVISOR)).exceeds(limit);
     }
 
     private void checkPlanGrowth(DefinitionSizes.Size growth) {
