@@ -28,6 +28,6 @@ transferred every row under the key.
 
 ## Not fixed
 
-- A write of several rows evaluates `nextval` and subqueries in [untaken branches](untaken-branches.md).
+- Most writes evaluate `nextval` and subqueries in [untaken branches](untaken-branches.md).
 - A check with a shift or `to_hex` keeps its integer width, because widening reads no stored row.
 - A cascade may remove the child of a `NO ACTION` key. PostgreSQL's error depends on the order of its triggers, and no orphan remains here.

@@ -1,4 +1,4 @@
-# A write computed values that its shard did not use
+# A write computes values that its shard does not use
 
 **Found by** independent model testers of SQL.
 
@@ -7,18 +7,15 @@ an untaken branch did so too, or failed in its subquery.
 
 **Cause.** The gateway computes subqueries and sequence values, but only the shard saw the row that selects the branch.
 
-**Fix.** From feature version 2, for a write of one named row, `BranchGuards` turns each such value into a subquery over that row, filtered by the
-conditions that lead to it. The write therefore locks before it reads, like any other with a subquery. The shard still selects the branch, and fails
-with `40001` if it needs a skipped value, so a wrong prediction cannot store a null. Only the first 32 values of a clause are guarded.
+**Failed attempt.** The commit "Skip the untaken branches of a write of one row" turned each such value into a subquery over the stored row, filtered by the
+conditions that lead to it. The write therefore locked and read first. An independent model tester showed that this hidden read was worse than the bug, so it was undone:
 
-**Cost.** Such a statement takes a lock and a read before its write.
+- Concurrent batches of upserts with `nextval` deadlocked: 2 succeeded in 4 s, instead of 1,621.
+- It counted as a copy of data, so a later bulk write committed unrelated writes.
+- It failed above `READ COMMITTED` and without a controller, through [an older bug](nested-keyed-subquery.md), and evaluated conditions on other rows.
 
-**Undone in part.** That first included an upsert with only `nextval` or `current_setting` in its `DO UPDATE`. An independent model tester's concurrent batches
-of those deadlocked: 2 succeeded in 4 s, instead of 1,621. A gap in a sequence is the lesser harm, so an upsert is guarded only if it locks first anyway.
-`PerKeyAtomicitySimulationTest.upsertWithASequenceValueTakesNoLockBeforeItsCommit` shows it.
+**Test.** The expected failures in `sql-differences.csv`. `PerKeyAtomicitySimulationTest.upsertWithASequenceValueTakesNoLockBeforeItsCommit` guards against the deadlock.
 
-**Test.** Six rows of `sql-differences.csv`, and the table `drafts` in `edge-cases.sql`.
-
-**Not fixed.** Writes of several rows, which keep three expected failures. They cannot always lock first, so a prediction could turn a gap in a sequence
+**Other designs.** Writes of several rows cannot always lock first, so a prediction could turn a gap in a sequence
 into a partial commit, as [an earlier attempt](branch-made-bulk-write.md) did. A subquery's error could instead be sent to the shard as a parameter. That
 was not built: a failed scan ends the gateway's whole execution, not one subquery.

@@ -102,22 +102,3 @@ SELECT least('a'::char(3), E'a\t'::char(3)), greatest('b'::char(3), NULL, 'ab'::
   FROM (VALUES ('a'::char(3))) v (c);
 SELECT s, s ~ '^[[.-.]a]$', s ~ '^[^[=a=][.].]]$', s ~* '^[[.a.]-[.c.]]$', s ~ '^[[:alpha:][.^.]]$', s ~ '^[.a.]$'
   FROM (VALUES ('-'), ('a'), (']'), ('B'), ('^'), ('.')) v (s) ORDER BY s;
-
-CREATE SEQUENCE revisions;
-CREATE TABLE drafts (k int, i int, code char(3), v bigint, PRIMARY KEY (k, i), UNIQUE (k, code));
-INSERT INTO drafts VALUES (1, 1, 'a', 0) ON CONFLICT (k, code) DO UPDATE SET v = nextval('revisions') * (SELECT min(k) FROM drafts) RETURNING v;
-INSERT INTO drafts VALUES (1, 2, 'a ', 0) ON CONFLICT (k, code) DO UPDATE SET v = nextval('revisions') * (SELECT min(k) FROM drafts) RETURNING i, v;
-INSERT INTO drafts VALUES (1, 2, NULL, NULL) ON CONFLICT (k, code) DO UPDATE SET v = nextval('revisions') * (SELECT min(k) FROM drafts) RETURNING i, v;
-INSERT INTO drafts VALUES (1, 1, 'a', 1) ON CONFLICT (k, i) DO UPDATE SET v = nextval('revisions') * (SELECT min(k) FROM drafts) WHERE drafts.v <> excluded.v;
-INSERT INTO drafts VALUES (1, 3, 'c', 3) RETURNING coalesce(v, nextval('revisions')), CASE WHEN v = 3 THEN nextval('revisions') END;
-BEGIN;
-INSERT INTO drafts VALUES (1, 4, 'd', NULL) ON CONFLICT (k, i) DO UPDATE SET v = (SELECT v FROM drafts);
-INSERT INTO drafts VALUES (1, 4, 'd', NULL) ON CONFLICT (k, i) DO UPDATE SET v = coalesce(excluded.v, drafts.v, nextval('revisions') * (SELECT min(k) FROM drafts)) RETURNING v;
-INSERT INTO drafts VALUES (1, 4, 'd', NULL) ON CONFLICT (k, i) DO UPDATE SET v = coalesce(excluded.v, drafts.v, nextval('revisions') * (SELECT min(k) FROM drafts)) RETURNING v;
-UPDATE drafts SET v = v + 1 WHERE k = 1 AND i = 4
-  RETURNING CASE v WHEN 3 THEN (SELECT v FROM drafts) WHEN 4 THEN nextval('revisions') ELSE -nextval('revisions') END;
-UPDATE drafts SET i = CASE WHEN v IS NULL THEN 10 + nextval('revisions') ELSE (SELECT i FROM drafts) END WHERE k = 1 AND i = 2 RETURNING i;
-DELETE FROM drafts WHERE k = 1 AND i = 3 RETURNING CASE WHEN v = 0 THEN nextval('revisions') WHEN v < (SELECT max(i) FROM drafts) THEN 1 END;
-COMMIT;
-UPDATE drafts SET v = nextval('revisions') WHERE k = 1 AND i = 1 RETURNING v, CASE WHEN i = 1 THEN currval('revisions') END;
-SELECT nextval('revisions');

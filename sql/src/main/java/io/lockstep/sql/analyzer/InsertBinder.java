@@ -6,7 +6,6 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
-import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Command;
@@ -56,47 +55,12 @@ final class InsertBinder {
         int parameterCount = analysis.getParameterTypes().size();
         if (source instanceof Plan.Values values && values.rows().size() == 1) {
             List<Expression> row = expandRow(columns, values.rows().getFirst());
-            List<Expression> outputs = onConflict == null
-                    ? Plans.mapAll(returning.values(), new BranchGuards(analysis, Plans.SINGLE_ROW, row)::guardBranches)
-                    : returning.values();
-            OnConflict conflictAction = onConflict == null ? null : guardConflictAction(onConflict, row);
-            Command.Write write = createWrite(row, conflictAction, outputs, null, parameterCount);
+            Command.Write write = createWrite(row, onConflict, returning.values(), null, parameterCount);
             return WriteTarget.createCommand(addLockKey(write, row, parameterCount), returning);
         }
         List<Expression> row = expandRow(columns, createParameters(source.types(), parameterCount));
         Command.Write write = createRepeatedWrite(row, onConflict, returning.values(), source, parameterCount);
         return WriteTarget.createCommand(addLockKey(write, row, parameterCount), returning);
-    }
-
-    /** Makes the gateway compute its parts of {@code action} only if {@code row} has a conflict. */
-    private OnConflict guardConflictAction(OnConflict action, List<Expression> row) {
-        List<Expression> expressions = Stream.concat(
-                        Stream.of(action.condition()),
-                        action.assignments().stream().map(WritePlan.Assignment::value))
-                .toList();
-        if (LockKeyPlanner.countTableScans(new Plan.Project(Plans.SINGLE_ROW, expressions)) == 0) {
-            // A guard would make the write lock first, and so make batches of plain upserts deadlock.
-            return action;
-        }
-        Plan scan = Plans.scanTable(table);
-        List<Expression> storedValues = Plans.getColumnReferences(scan);
-        List<Expression> equalities = action.getArbiterColumns(table).stream()
-                .<Expression>map(column ->
-                        new Expression.Comparison(ComparisonOperator.EQUAL, storedValues.get(column), row.get(column)))
-                .toList();
-        if (!equalities.stream().allMatch(BranchGuards::isPredictable)) {
-            return action;
-        }
-        BranchGuards guards = new BranchGuards(
-                analysis,
-                Plans.addFilter(scan, equalities),
-                Stream.concat(storedValues.stream(), row.stream()).toList());
-        return new OnConflict(
-                action.arbiterId(),
-                Plans.mapAll(
-                        action.assignments(),
-                        assignment -> assignment.mapValue(value -> guards.guardExpression(value, action.condition()))),
-                guards.guardExpression(action.condition(), Expressions.TRUE));
     }
 
     /** Makes {@code write} lock the shard key value in {@code row} first if it reads tables. */

@@ -38,9 +38,8 @@ final class ModificationBinder {
     private final Plan input;
 
     private final Expression where;
+    private final List<WritePlan.Assignment> assignments;
     private final SelectList returning;
-    private List<WritePlan.Assignment> assignments;
-    private List<Expression> returnedValues;
 
     private ModificationBinder(
             Analysis analysis,
@@ -62,7 +61,6 @@ final class ModificationBinder {
         where = new TermBinder(analysis, scope, "WHERE").bindCondition(condition);
         assignments = target.bindAssignments(setList, new TermBinder(analysis, scope, "UPDATE"));
         returning = target.bindReturning(scope);
-        returnedValues = returning.values();
     }
 
     static BoundCommand bindUpdate(Analysis analysis, Statement.Update update) {
@@ -93,36 +91,16 @@ final class ModificationBinder {
     }
 
     private BoundCommand bind() {
-        if (input instanceof Plan.TableScan && namesOneRow() && BranchGuards.isPredictable(where)) {
-            guardBranches();
-        }
         boolean needsGatewayPerRow = !(input instanceof Plan.TableScan)
                 || selectsBranchesOnGateway()
-                || Stream.of(List.of(where), Lists.transform(assignments, WritePlan.Assignment::value), returnedValues)
+                || Stream.of(
+                                List.of(where),
+                                Lists.transform(assignments, WritePlan.Assignment::value),
+                                returning.values())
                         .flatMap(List::stream)
                         .anyMatch(ParameterHoister::needsGatewayPerRow);
         ShardKeyFilter filter = ShardKeyFilter.split(table, where);
         return WriteTarget.createCommand(needsGatewayPerRow ? planPerRow(filter) : planPerShardKey(filter), returning);
-    }
-
-    /** Guards the branches that {@link #selectsBranchesOnGateway} does not cover. */
-    private void guardBranches() {
-        Plan storedRow = new Plan.Filter(input, where);
-        List<Expression> newValues = new ArrayList<>(Plans.getColumnReferences(input));
-        assignments.forEach(assignment -> newValues.set(assignment.column(), assignment.value()));
-        returnedValues = Plans.mapAll(returnedValues, new BranchGuards(analysis, storedRow, newValues)::guardBranches);
-        if (assignsPrimaryKey()) {
-            BranchGuards guards = new BranchGuards(analysis, storedRow, Plans.getColumnReferences(input));
-            assignments = Plans.mapAll(assignments, assignment -> assignment.mapValue(guards::guardBranches));
-        }
-    }
-
-    private boolean namesOneRow() {
-        return table.primaryKey().stream().allMatch(this::isFixedByFilter);
-    }
-
-    private boolean assignsPrimaryKey() {
-        return assignments.stream().anyMatch(assignment -> table.primaryKey().contains(assignment.column()));
     }
 
     /**
@@ -131,8 +109,9 @@ final class ModificationBinder {
      */
     private boolean selectsBranchesOnGateway() {
         return analysis.getCatalog().featureVersion() >= FeatureVersion.CONCURRENT_UPDATE_ERROR
-                && namesOneRow()
-                && !assignsPrimaryKey()
+                && table.primaryKey().stream().allMatch(this::isFixedByFilter)
+                && assignments.stream()
+                        .noneMatch(assignment -> table.primaryKey().contains(assignment.column()))
                 && Stream.concat(Stream.of(where), assignments.stream().map(WritePlan.Assignment::value))
                         .anyMatch(ParameterHoister::hasGatewayBranch);
     }
@@ -272,7 +251,7 @@ final class ModificationBinder {
         Expression filter = Expressions.combineConjuncts(conjuncts);
         List<WritePlan.Assignment> changes =
                 Plans.mapAll(assignments, assignment -> assignment.mapValue(hoister::hoist));
-        List<Expression> outputs = hoister.hoistReturning(returnedValues);
+        List<Expression> outputs = hoister.hoistReturning(returning.values());
         return assignments.isEmpty()
                 ? new WritePlan.Delete(table.id(), keyValues.getFirst(), filter, outputs)
                 : new WritePlan.Update(table.id(), keyValues.getFirst(), filter, changes, outputs);

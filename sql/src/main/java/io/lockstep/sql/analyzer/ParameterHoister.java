@@ -133,7 +133,7 @@ final class ParameterHoister {
     }
 
     /** Returns whether {@code node} itself, regardless of its children, is a subquery or needs the session. */
-    static boolean needsGateway(Expression node) {
+    private static boolean needsGateway(Expression node) {
         return !ScanQuery.isPortable(
                 Expressions.mapChildren(node, child -> new Expression.Literal(null, child.type())));
     }
@@ -144,7 +144,7 @@ final class ParameterHoister {
     }
 
     /** Returns whether {@code node} needs the gateway, and evaluating it needlessly could fail or have an effect. */
-    static boolean isObservableGatewayNode(Expression node) {
+    private static boolean isObservableGatewayNode(Expression node) {
         if (node instanceof Expression.Subquery subquery) {
             return subquery.kind() == Expression.SubqueryKind.SCALAR
                     || Plans.containsExpression(subquery.plan(), Expressions::canFail);
