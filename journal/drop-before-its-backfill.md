@@ -35,7 +35,7 @@ A third independent model tester found six faults in that change, four of them r
 | Fault | Correction |
 | --- | --- |
 | Reading and updating a version row counted as a move, so a `TRUNCATE` or `NOT NULL` committed before its rows | A guess no longer sends such DDL first. A constraint can be the third part |
-| One query made a bulk `UPDATE` of an unchanged table fail with `54000`, and made a rollback keep a view's drop | The guess refuses no such write, and a block's dropped relations never commit early |
+| One query made a bulk `UPDATE` of an unchanged table fail with `54000`, and made a rollback keep a view's drop | A block's dropped relations never commit early. The `54000` stays: without it, a fourth tester lost 5,000 names that the client had copied into a truncated table |
 | A helper table beside an unrelated `TRUNCATE` was refused | It counts only if the transaction has read discarded data that is older |
 | A second `ADD COLUMN` prevented the three parts | Only a constraint makes DDL depend on the rows |
 | Readers saw a new column before its backfill, and a cancellation ended the commit after its first part | The lock keeps the complete undo for visibility, and the rest of the commit is uninterruptible |
@@ -52,7 +52,8 @@ refill's. Two cases of `crashDuringCommitKeepsOneCopyOfEachMovedRow` are expecte
 
 ## Cost
 
-An interrupted migration of three parts keeps its new tables and columns, so it cannot simply run again. Writers wait while its last
+An interrupted migration of three parts keeps its new tables and columns, so it cannot simply run again. If it swaps two tables beside a version row that it has read, the new
+table can be partial while the old one keeps all rows under its temporary name. Writers wait while its last
 part checks constraints. Under feature version 1 such a migration is refused.
 
 ## Test

@@ -41,11 +41,7 @@ final class RowMoves {
         clientReads.recordLastingWrite(write, overwrittenColumns);
         boolean mayMoveClientCopy = clientCopies.isOriginalRemoved(write, overwrittenColumns);
         mayClientHaveMovedData |= mayMoveClientCopy;
-        // After a drop, a bulk write that counts as a move is refused. A guess about an unchanged table does not
-        // justify that.
-        mayLastWriteMoveData =
-                (mayMoveClientCopy && (undo.changedIds().contains(table.id()) || !undo.restoresData(catalog)))
-                        || copies.isOriginalPossiblyRemoved(write, overwrittenColumns);
+        mayLastWriteMoveData = mayMoveClientCopy || copies.isOriginalPossiblyRemoved(write, overwrittenColumns);
     }
 
     private void recordCopy(WriteFootprint write, Predicate<Integer> isCopyColumn, ClientReads clientReads) {

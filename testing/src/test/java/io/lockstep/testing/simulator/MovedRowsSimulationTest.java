@@ -50,6 +50,7 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
                 "ALTER TABLE stock ADD m int; UPDATE stock SET m = n; DROP TABLE archive; UPDATE stock SET n = NULL",
                 "TRUNCATE archive; INSERT INTO archive SELECT id, n FROM stock; DELETE FROM stock",
                 "TRUNCATE archive; INSERT INTO archive VALUES (-1, 5000); DELETE FROM stock",
+                "TRUNCATE archive; SELECT sum(n) FROM stock; INSERT INTO archive VALUES (-1, 5000); UPDATE stock SET n = NULL",
                 "CREATE USER clerk PASSWORD 'secret'; ALTER TABLE stock ADD m int; UPDATE stock SET m = n, n = NULL"
             })
     void rollbackUndoesDropsAndUsersBesideAMove(String migration) {
@@ -96,17 +97,12 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
         assertThat(session.execute("SELECT count(*) FROM stock")).isEqualTo("10001");
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "INSERT INTO archive VALUES (1, 1); UPDATE stock SET n = 2",
-                "CREATE TABLE copies (id int PRIMARY KEY); INSERT INTO copies VALUES (1), (2);"
-                        + " INSERT INTO archive SELECT id, n FROM stock JOIN copies USING (id); DELETE FROM stock WHERE id IN (1, 2); DROP TABLE copies"
-            })
-    void truncationOfUnreadRowsCausesNoRefusal(String writes) {
-        session.execute("INSERT INTO stock SELECT g, 1 FROM generate_series(5001, 10001) g");
-
-        session.execute("BEGIN; SELECT * FROM stock LIMIT 1; TRUNCATE archive; " + writes + "; COMMIT");
+    @Test
+    void helperTableBesideATruncationOfUnreadRowsCausesNoRefusal() {
+        session.execute("""
+                BEGIN; TRUNCATE archive; CREATE TABLE copies (id int PRIMARY KEY); INSERT INTO copies VALUES (1), (2);
+                INSERT INTO archive SELECT id, n FROM stock JOIN copies USING (id); DELETE FROM stock WHERE id IN (1, 2);
+                DROP TABLE copies; COMMIT""");
 
         assertThat(session.execute("SELECT min(id) FROM archive")).isEqualTo("1");
     }
