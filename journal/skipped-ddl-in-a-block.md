@@ -11,7 +11,8 @@
 
 Two more independent model testers found the same cause elsewhere. Each case now gets `40001`:
 
-- A skipped statement that also names a private relation binds in neither catalog. Any concurrent change of relations fails it.
+- A skipped statement that also names a private relation binds in neither catalog. It fails if any relation was created, dropped or renamed. At first any
+  change did, even a new column elsewhere.
 - `DROP TABLE ... CASCADE` dropped a view that another session had redefined over other tables. The controller compares a hash of each dropped view's query.
 - A column that another session had added gave `42703`. A statement that fails is bound against both catalogs too.
 

@@ -111,7 +111,10 @@ final class KeyedRead {
         return subquery.kind() == Expression.SubqueryKind.SCALAR
                         && subquery.plan() instanceof Plan.Project project
                         && project.expressions().stream().anyMatch(Expressions::canFail)
-                ? replaceInSubqueries(Plans.mapInputs(project, input -> replaceScanQueries(input, replacer)), /* isFallback= */ false, replacer)
+                ? replaceInSubqueries(
+                        Plans.mapInputs(project, input -> replaceScanQueries(input, replacer)),
+                        /* isFallback= */ false,
+                        replacer)
                 : replaceScanQueries(subquery.plan(), replacer);
     }
 

@@ -13,12 +13,15 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Privilege;
+import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.plan.Command;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The statements that the controller applies: schema changes, rebuilds, users and cluster settings. */
 final class AdminCommands {
@@ -54,9 +57,10 @@ final class AdminCommands {
         Catalog current = session.lane().cluster().metadata().catalog();
         return SessionWork.compute(session, () -> {
                     List<String> notices = statement.listNoticesIn(base);
-                    // A statement that needs the private changes binds in neither, so any other change may concern it.
+                    // A statement that needs the private changes binds in neither, so any name counts.
                     return notices == null
-                            ? current.listChangedIds(base).isEmpty()
+                            ? current.listChangedIds(base).stream()
+                                    .allMatch(id -> listNames(base, id).equals(listNames(current, id)))
                             : notices.equals(statement.listNoticesIn(current));
                 })
                 .thenAccept(isUnchanged -> {
@@ -66,6 +70,16 @@ final class AdminCommands {
                                 "an object of this statement was created or dropped concurrently");
                     }
                 });
+    }
+
+    /** Returns the names of the relation {@code id} and of the indexes that are stored in it. */
+    private static List<String> listNames(Catalog catalog, int id) {
+        CatalogObject relation = catalog.findRelation(id);
+        return Stream.concat(
+                        Stream.ofNullable(relation),
+                        relation instanceof Table table ? table.localIndexes().stream() : Stream.empty())
+                .map(CatalogObject::name)
+                .toList();
     }
 
     static LoopFuture<Void> refreshView(Session session, int viewId) {

@@ -221,6 +221,15 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void unrelatedColumnDoesNotFailASkippedStatement() {
+        owner.execute("BEGIN", "CREATE TABLE drafts (id int PRIMARY KEY, note text)");
+        other.execute("ALTER TABLE shops ADD extra int");
+
+        assertThat(owner.query("ALTER TABLE drafts ADD IF NOT EXISTS note text; COMMIT"))
+                .isEmpty();
+    }
+
+    @Test
     void cascadeDropsNoViewThatWasReplacedBeforeItsCommit() {
         other.execute("CREATE MATERIALIZED VIEW keys AS SELECT k FROM prices");
         owner.execute("BEGIN", "DROP TABLE prices CASCADE");
