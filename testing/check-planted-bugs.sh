@@ -39,7 +39,7 @@ while IFS='|' read -r description test expected path_pattern script; do
   mapfile -t source_files < <(find . -path "./$path_pattern")
   sed -i.original "$script" "${source_files[@]}"
   if has_unchanged_file "${source_files[@]}" || ! compile_files "${source_files[@]}"; then
-    echo "OUTDATED  $description: the sed script no longer fits $source_file"
+    echo "OUTDATED  $description: the sed script no longer fits $path_pattern"
     exit_status=1
   elif [[ -n ${COMPILE_ONLY:-} ]]; then
     echo "compiled  $description"
