@@ -56,8 +56,18 @@ It costs this:
 - If a crashed shard node restarts at another address while another member has crashed too, schema changes can fail with `08007` until that member is
   started, replaced or removed.
 
+## Third fix
+
+An independent model tester of the cluster found a regression of the second fix. A gateway had long been down when all shard nodes crashed and restarted at
+new addresses, and every schema change then failed with `08007`. Only the former leader knew that the gateway's lease had expired, and six retired votes
+kept the new one from establishing it. The leader now stores the expiry as `ClusterNode.isLeaseExpired`, until the node is live again or a recovery is forced.
+That costs one change of the metadata per crash. `expiredLeaseDoesNotBlockChangesAfterARestartAtNewAddresses` failed before it.
+
 ## What remains
 
+- A node that crashes together with the shard nodes and stays down still blocks schema changes after they restart at new addresses. The controller sees the same as
+  if that node were cut off with the originals of copied directories, where returning would allow wrong answers.
+  `gatewayThatCrashedWithTheClusterDoesNotBlockChangesAfterARestartAtNewAddresses` is the expected failure.
 - A process that missed the upgrade serves without a lease, as version 1 requires, and its removal or replacement has to end the wait for it.
   `replacedProcessThatMissedTheUpgradeRefusesReads` is the expected failure.
 - A copy of the data directory at the same address sends what a restart sends. An inode number would not expose a copied volume. Counting every restart after

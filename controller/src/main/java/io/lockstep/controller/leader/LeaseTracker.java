@@ -83,6 +83,7 @@ final class LeaseTracker {
     void update() {
         draft.metadata().current().nodes().values().forEach(this::updateSuspension);
         isSuspensionRequested = false;
+        draft.metadata().current().nodes().values().forEach(this::recordExpiry);
         draft.metadata().current().nodes().values().forEach(this::clearLeaseExceptions);
         Collection<ClusterNode> allNodes = draft.metadata().current().nodes().values();
         allNodes.forEach(this::trackNode);
@@ -116,6 +117,17 @@ final class LeaseTracker {
         }
     }
 
+    /** Stores the expiry in the metadata, because retired votes can keep a later leader from establishing it again. */
+    private void recordExpiry(ClusterNode node) {
+        // Every majority that such a node can count tells it that it is down.
+        if (!node.isLive()
+                && !node.isLeaseExempt()
+                && ServingLease.isRequired(draft.metadata().current())
+                && downCutsByAddress.getOrDefault(node.descriptor().peerAddress(), Long.MAX_VALUE) <= expiredCut) {
+            draft.metadata().putNode(node.withLeaseExpired(true));
+        }
+    }
+
     /** Clears them once the process has reported the changes behind them, or can no longer serve. */
     private void clearLeaseExceptions(ClusterNode node) {
         if (!node.hasLeaseExceptions()) {
@@ -129,11 +141,7 @@ final class LeaseTracker {
             missed = new MissedChanges(node.incarnation(), node.retiredVoteCount(), draft.requireCut());
             missedChangesByNodeId.put(node.nodeId(), missed);
         }
-        // Every majority that such a node can count tells it that it is down.
-        boolean hasLostLease = !node.isLeaseExempt()
-                && !node.isLive()
-                && downCutsByAddress.getOrDefault(node.descriptor().peerAddress(), Long.MAX_VALUE) <= expiredCut;
-        if (node.isStopped() || hasLostLease || nodes.getReportedCut(node.nodeId()) >= missed.cutNumber) {
+        if (node.isStopped() || node.isLeaseExpired() || nodes.getReportedCut(node.nodeId()) >= missed.cutNumber) {
             draft.metadata().putNode(node.withLeaseExceptions(false, 0));
             missedChangesByNodeId.remove(node.nodeId());
         }

@@ -38,6 +38,8 @@ public final class HistoryRestart {
             ControllerState state, int leaderId, List<Integer> lostNodeIds, Survivors survivors) {
         ClusterMetadata old = state.metadata();
         Map<Integer, ClusterNode> nodes = new TreeMap<>(old.nodes());
+        // A node may have renewed its lease in the lost part of the history.
+        nodes.replaceAll((_, node) -> node.withLeaseExpired(false));
         survivors
                 .listNodes()
                 .forEach(node ->

@@ -14,6 +14,7 @@ import java.util.Locale;
  * @param isLeaseExempt whether the process may not know of the feature version that requires leases, and so serve without one
  * @param retiredVoteCount the votes that the process may still count toward a lease, because it may not know that their shard
  *     nodes were removed or replaced
+ * @param isLeaseExpired whether the node has no lease and cannot get one before it is live again, even from retired votes
  */
 public record ClusterNode(
         NodeDescriptor descriptor,
@@ -25,7 +26,8 @@ public record ClusterNode(
         boolean isLeaseSuspended,
         boolean isStopped,
         boolean isLeaseExempt,
-        int retiredVoteCount) {
+        int retiredVoteCount,
+        boolean isLeaseExpired) {
     public static final String UNKNOWN_STATE = "unknown";
 
     /** The failure detector's result. A wrong one costs only time: a node that is not live gets no lease. */
@@ -41,7 +43,7 @@ public record ClusterNode(
     }
 
     public ClusterNode(NodeDescriptor descriptor, long incarnation, Liveness liveness, boolean draining) {
-        this(descriptor, incarnation, liveness, draining, false, false, false, false, false, 0);
+        this(descriptor, incarnation, liveness, draining, false, false, false, false, false, 0, false);
     }
 
     public int nodeId() {
@@ -85,7 +87,8 @@ public record ClusterNode(
                 isLeaseSuspended,
                 isStopped,
                 isLeaseExempt,
-                retiredVoteCount);
+                retiredVoteCount,
+                isLeaseExpired && (value == Liveness.DOWN || value == Liveness.DEAD));
     }
 
     public ClusterNode withDraining(boolean value) {
@@ -99,7 +102,8 @@ public record ClusterNode(
                 isLeaseSuspended,
                 isStopped,
                 isLeaseExempt,
-                retiredVoteCount);
+                retiredVoteCount,
+                isLeaseExpired);
     }
 
     public ClusterNode withSlow(boolean value) {
@@ -113,7 +117,8 @@ public record ClusterNode(
                 isLeaseSuspended,
                 isStopped,
                 isLeaseExempt,
-                retiredVoteCount);
+                retiredVoteCount,
+                isLeaseExpired);
     }
 
     public ClusterNode withNew(boolean value) {
@@ -127,7 +132,8 @@ public record ClusterNode(
                 isLeaseSuspended,
                 isStopped,
                 isLeaseExempt,
-                retiredVoteCount);
+                retiredVoteCount,
+                isLeaseExpired);
     }
 
     public ClusterNode withLeaseSuspended(boolean value) {
@@ -141,7 +147,8 @@ public record ClusterNode(
                 value,
                 isStopped,
                 isLeaseExempt,
-                retiredVoteCount);
+                retiredVoteCount,
+                isLeaseExpired);
     }
 
     public ClusterNode withLeaseExceptions(boolean isExempt, int voteCount) {
@@ -155,7 +162,8 @@ public record ClusterNode(
                 isLeaseSuspended,
                 isStopped,
                 isExempt,
-                voteCount);
+                voteCount,
+                isLeaseExpired);
     }
 
     public ClusterNode withStopped(boolean value) {
@@ -169,6 +177,22 @@ public record ClusterNode(
                 isLeaseSuspended,
                 value,
                 isLeaseExempt,
-                retiredVoteCount);
+                retiredVoteCount,
+                isLeaseExpired);
+    }
+
+    public ClusterNode withLeaseExpired(boolean value) {
+        return new ClusterNode(
+                descriptor,
+                incarnation,
+                liveness,
+                draining,
+                slow,
+                isNew,
+                isLeaseSuspended,
+                isStopped,
+                isLeaseExempt,
+                retiredVoteCount,
+                value);
     }
 }

@@ -438,6 +438,38 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void expiredLeaseDoesNotBlockChangesAfterARestartAtNewAddresses() {
+        startClusterWithGateway();
+        simulation.node(GATEWAY_ID).kill();
+        runForSeconds(10);
+        restartControllersAtNewAddresses();
+
+        assertThat(openSession(0).query("CREATE SEQUENCE ids")).isEmpty();
+    }
+
+    @Test
+    void gatewayThatCrashedWithTheClusterDoesNotBlockChangesAfterARestartAtNewAddresses() {
+        startClusterWithGateway();
+        simulation.node(GATEWAY_ID).kill();
+        restartControllersAtNewAddresses();
+        String result = openSession(0).query("CREATE SEQUENCE ids");
+
+        knownBug.expectFailure("ERROR 08007");
+        assertThat(result).isEmpty();
+    }
+
+    @Test
+    void changeWaitsForANodeThatRenewedAnExpiredLease() {
+        isolateNode(3);
+        runForSeconds(10);
+        simulation.network().heal();
+        runForSeconds(10);
+        replaceNodeBesideNode3(StorageImage.EMPTY);
+
+        assertChangeWaitsForNode3();
+    }
+
+    @Test
     void replacedProcessThatMissedTheUpgradeRefusesReads() {
         prepareUpgrade();
         isolateNode(3);
@@ -466,6 +498,17 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
         simulation.network().connectReplacedNode(5, List.of(3));
         cluster.startNode(5);
         runForSeconds(10);
+    }
+
+    private void restartControllersAtNewAddresses() {
+        for (int nodeId : CONTROLLER_IDS) {
+            simulation.node(nodeId).kill();
+            StorageImage image = simulation.node(nodeId).captureStorage();
+            simulation.replaceNode(nodeId);
+            simulation.node(nodeId).restoreStorage(image);
+        }
+        CONTROLLER_IDS.forEach(cluster::startNode);
+        runForSeconds(20);
     }
 
     private void prepareUpgrade() {
