@@ -13,7 +13,11 @@ A node of feature version 1 answers that it is not the leader, and is passed ove
 
 Remembering one recipient per gateway was rejected by reasoning: two gateways that saw different timeouts would never meet.
 
-**Cost.** Each unreachable node at the start of the list delays the error by 0.2 s. Gateways that reach different first nodes, because single
-links are cut too, still do not find a cycle between them.
+**Second fix.** An independent model tester of the cluster cut the link between one gateway and the controller's leader. The two gateways of a cycle
+then reported to different nodes, and waited until the link was restored. Gateways now always report to the first three nodes of the list.
+Two would not do for a cycle through both ends of the link.
 
-**Test.** `ControllerOutageSimulationTest.deadlockIsResolved`.
+**Cost.** A wait of over a second that holds locks sends three reports per interval instead of one. Several cut links can still leave the gateways of a
+cycle without a common recipient: `deadlockIsResolvedWhileSeveralLinksAreCut` is the expected failure. Relaying reports was not tried.
+
+**Test.** `ControllerOutageSimulationTest.deadlockIsResolved` and `deadlockIsResolvedWhileOneLinkIsCut`.

@@ -22,10 +22,14 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 
-/** Reports one long lock wait to the controller, or without it to a shard node, and fails the session's statement if it is the victim of a deadlock. */
+/** Reports one long lock wait to the controller and to shard nodes, and fails the session's statement if it is the victim of a deadlock. */
 final class LockWaitReporter implements Cancellable {
     private static final long FIRST_REPORT_DELAY_NANOS = SECONDS.toNanos(1);
     private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+    /** One cut link has two ends, so every gateway reaches one of three nodes. */
+    private static final int MIN_RECIPIENT_COUNT = 3;
+
     private static final SqlError DEADLOCK = new SqlError(SqlState.DEADLOCK_DETECTED, "deadlock detected")
             .withHint("Retry the transaction. Transactions that take their locks in the same order do not deadlock.");
 
@@ -91,17 +95,20 @@ final class LockWaitReporter implements Cancellable {
             return;
         }
         Set<LockId> awaitedLocks = wait.streamAwaitedLocks().collect(ImmutableSet.toImmutableSet());
+        int recipientCount = 0;
+        boolean isAnyResponsive = false;
         for (int nodeId : listRecipientIds()) {
             Recipient recipient = recipientsByNodeId.computeIfAbsent(nodeId, Recipient::new);
-            boolean isResponsive = !recipient.isAwaitingResponse && !recipient.hasFailed;
+            isAnyResponsive |= !recipient.isAwaitingResponse && !recipient.hasFailed;
             recipient.sendReport(heldLocks, awaitedLocks);
-            if (isResponsive) {
+            recipientCount++;
+            if (isAnyResponsive && recipientCount >= MIN_RECIPIENT_COUNT) {
                 return;
             }
         }
     }
 
-    /** All gateways use this order, so the reports of a cycle meet at the first node that responds. */
+    /** All gateways use this order, so the reports of a cycle meet at the first node that they all reach. */
     private List<Integer> listRecipientIds() {
         ClusterView cluster = session.lane().cluster();
         ClusterMetadata metadata = cluster.metadata();

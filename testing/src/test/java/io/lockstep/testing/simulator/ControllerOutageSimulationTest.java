@@ -105,6 +105,40 @@ class ControllerOutageSimulationTest extends ScriptedSimulationBase {
         assertThat(results).containsExactlyInAnyOrder("1", "ERROR 40P01");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void deadlockIsResolvedWhileOneLinkIsCut(int unreachableNodeId) {
+        startCluster();
+        List<String> results =
+                runDeadlock((unreachableNodeId + 1) % 3, (unreachableNodeId + 2) % 3, List.of(unreachableNodeId));
+
+        assertThat(results).containsExactlyInAnyOrder("1", "ERROR 40P01");
+    }
+
+    @Test
+    void deadlockIsResolvedWhileSeveralLinksAreCut() {
+        startCluster(7, new ClusterSettings(1, 7, 1, 0, 1, 2, 300), _ -> List.of(Role.values()));
+        List<String> results = runDeadlock(5, 6, List.of(0, 1, 2));
+
+        knownBug.expectFailure("ERROR 55P03");
+        assertThat(results).containsExactlyInAnyOrder("1", "ERROR 40P01");
+    }
+
+    /** Closes a cycle between sessions of two gateways after cutting the links from {@code gatewayId} to {@code unreachableNodeIds}. */
+    private List<String> runDeadlock(int gatewayId, int otherGatewayId, List<Integer> unreachableNodeIds) {
+        session = openSession(gatewayId);
+        session.execute("CREATE TABLE a (k int PRIMARY KEY)", "CREATE TABLE b (k int PRIMARY KEY)");
+        ScriptedSession other = openSession(otherGatewayId);
+        String first = "INSERT INTO a VALUES (1) RETURNING 1";
+        String second = "INSERT INTO b VALUES (1) RETURNING 1";
+        session.execute("SET lock_timeout = '20s'", "BEGIN", first);
+        other.execute("SET lock_timeout = '20s'", "BEGIN", second);
+        simulation.network().partition(List.of(gatewayId), unreachableNodeIds);
+        session.sendQuery(second);
+        other.sendQuery(first);
+        return List.of(session.awaitResult(), other.awaitResult());
+    }
+
     @Test
     void pacingEndsWhenTheViewHasCaughtUp() {
         session.execute("CREATE MATERIALIZED VIEW copies AS SELECT id FROM products");
