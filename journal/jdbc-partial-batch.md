@@ -27,7 +27,7 @@ longer batches and streams. Independent model testers also found that pgjdbc div
 | Problem | Handling |
 | --- | --- |
 | Deadlocks | The batch is sent again. For 10 minutes, the JVM's batches then queue on one advisory lock |
-| Waiting for `40P01` stalled six writers for 8.3 s, one victim at a time | Without that lock, a batch waits only 0.8 s for a row. The longest batch then took 2.4 s |
+| Waiting for `40P01` stalled six writers for 8.3 s, one victim at a time | None. A limit of 0.8 s on row waits cut that to 2.4 s, but an independent model tester showed that it stopped a bulk write half-way (`perKeyBatchSetsNoLockTimeoutOfItsOwn`) |
 | Over 10,000 values | It is sent again as pgjdbc divides it |
 | Beside `ADD COLUMN`, 16 of 168 blocks committed in part | The gateway [finishes their commit](ddl-between-per-key-commits.md). None of 497 failed |
 | A stream cannot be sent twice | The batch takes the lock at once, and is not repeated. Buffering was rejected, since streams may exceed the heap |

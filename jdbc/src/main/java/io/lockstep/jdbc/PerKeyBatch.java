@@ -25,9 +25,6 @@ final class PerKeyBatch {
     /** The lock's holder may be waiting for a transaction of this thread, which no deadlock detector can see. */
     private static final String BATCH_LOCK_TIMEOUT = "5s";
 
-    /** The cluster resolves deadlocks one victim at a time. With this timeout, all batches in them start over at once. */
-    private static final String ROW_LOCK_TIMEOUT = "800ms";
-
     /** Returns a new statement with the same batch. */
     interface StatementCopier {
         Statement copyStatement() throws SQLException;
@@ -36,9 +33,6 @@ final class PerKeyBatch {
     private final Connection connection;
     private final Topology topology;
     private final StatementRecording recording;
-
-    /** Whether the current attempt's {@code lock_timeout} is the driver's, and not the application's. */
-    private boolean limitsLockWaits;
 
     PerKeyBatch(Connection connection, Topology topology, StatementRecording recording) {
         this.connection = connection;
@@ -57,12 +51,11 @@ final class PerKeyBatch {
             try {
                 return AtomicBatch.execute(connection, statement, call, () -> prepareBlock(canRepeat));
             } catch (SQLException failure) {
-                boolean mayBeDeadlock =
-                        "40P01".equals(failure.getSQLState()) || (limitsLockWaits && isLockTimeout(failure));
-                if (mayBeDeadlock) {
+                boolean isDeadlock = "40P01".equals(failure.getSQLState());
+                if (isDeadlock) {
                     topology.recordBatchDeadlock();
                 }
-                boolean isConflict = mayBeDeadlock || "40001".equals(failure.getSQLState());
+                boolean isConflict = isDeadlock || "40001".equals(failure.getSQLState());
                 if (!canRepeat || connection.isClosed() || !(isConflict || exceedsTransaction(failure))) {
                     throw failure;
                 }
@@ -93,21 +86,13 @@ final class PerKeyBatch {
     }
 
     private void prepareBlock(boolean canRepeat) throws SQLException {
-        boolean hasBatchLock = (!canRepeat || topology.hasRecentBatchDeadlock()) && tryAcquireBatchLock();
-        limitsLockWaits = canRepeat && !hasBatchLock && tryLimitLockWaits();
-    }
-
-    /** Returns false if the application has set its own limit. */
-    private boolean tryLimitLockWaits() throws SQLException {
-        try (Statement statement = connection.createStatement();
-                ResultSet setting = statement.executeQuery("SELECT set_config('lock_timeout', '" + ROW_LOCK_TIMEOUT
-                        + "', true) WHERE current_setting('lock_timeout') = '0'")) {
-            return setting.next();
+        if (!canRepeat || topology.hasRecentBatchDeadlock()) {
+            tryAcquireBatchLock();
         }
     }
 
     /** The lock only avoids deadlocks, so the batch proceeds if it is unavailable. */
-    private boolean tryAcquireBatchLock() throws SQLException {
+    private void tryAcquireBatchLock() throws SQLException {
         try (Statement statement = connection.createStatement();
                 PreparedStatement locking =
                         connection.prepareStatement("SET LOCAL lock_timeout = '" + BATCH_LOCK_TIMEOUT
@@ -117,20 +102,12 @@ final class PerKeyBatch {
             lockTimeout.next();
             locking.setString(1, lockTimeout.getString(1));
             locking.execute();
-            return true;
         } catch (SQLException failure) {
             if (connection.isClosed()) {
                 throw failure;
             }
             connection.rollback();
-            return false;
         }
-    }
-
-    /** {@code lockstep.wait_timeout} has the same SQLSTATE. */
-    private static boolean isLockTimeout(SQLException failure) {
-        return "55P03".equals(failure.getSQLState())
-                && getServerMessage(failure).contains("lock timeout");
     }
 
     private static String getServerMessage(SQLException failure) {

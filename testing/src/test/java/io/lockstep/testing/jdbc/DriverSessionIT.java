@@ -286,6 +286,23 @@ class DriverSessionIT {
         }
     }
 
+    /** A timeout would stop a bulk write of the batch after some of its rows have committed. */
+    @Test
+    void perKeyBatchSetsNoLockTimeoutOfItsOwn() throws Exception {
+        cluster.execute("CREATE TABLE timeouts (k int PRIMARY KEY, setting text)");
+        try (Connection connection = connect(cluster);
+                Statement batch = connection.createStatement()) {
+            batch.execute("SET lockstep.atomicity = 'per_key'");
+            for (int key = 0; key < 300; key++) {
+                batch.addBatch("INSERT INTO timeouts VALUES (" + key + ", current_setting('lock_timeout'))");
+            }
+            batch.executeBatch();
+
+            assertThat(queryValue(connection, "SELECT max(setting) FROM timeouts"))
+                    .isEqualTo("0");
+        }
+    }
+
     @Test
     void concurrentPerKeyBatchesSucceedInAnyOrderOfValues() throws Exception {
         cluster.execute("CREATE TABLE readings (k int, i int, PRIMARY KEY (k, i))");
