@@ -17,3 +17,5 @@ Counting every write as a copy of everything was rejected: any bulk `UPDATE` or 
 
 **Test.** In `MovedRowsSimulationTest`, the last three cases of `rollbackKeepsTheCopyOfWhatABulkWriteRemoved` and `rollbackUndoesBothHalvesOfAColumnThatTheClientSplit`.
 `rollbackKeepsATotalThatTheClientComputedBeforeItsBlock` is expected to fail.
+So is `rollbackKeepsATotalThatTheClientWritesAfterABulkUpdate`, whose batches commit before any copy exists. `queryOfOneRowDoesNotLimitABulkUpdateAfterARefill`
+shows the opposite fault: a block that copies nothing, but looks as if it might, is refused.

@@ -124,6 +124,19 @@ class ControllerOutageSimulationTest extends ScriptedSimulationBase {
         assertThat(results).containsExactlyInAnyOrder("1", "ERROR 40P01");
     }
 
+    @Test
+    void commitWithAnAdvisoryLockIsAnsweredWithoutTheController() {
+        session = startClusterWithGateway();
+        session.execute("BEGIN", "SELECT pg_advisory_xact_lock(2)");
+        simulation.network().partition(List.of(GATEWAY_ID), List.of(0, 1, 2));
+
+        session.sendQuery("COMMIT");
+        runForSeconds(25);
+
+        knownBug.expectFailure("[response to COMMIT]");
+        assertThat(session.hasResponse()).as("response to COMMIT").isTrue();
+    }
+
     /** Closes a cycle between sessions of two gateways after cutting the links from {@code gatewayId} to {@code unreachableNodeIds}. */
     private List<String> runDeadlock(int gatewayId, int otherGatewayId, List<Integer> unreachableNodeIds) {
         session = openSession(gatewayId);

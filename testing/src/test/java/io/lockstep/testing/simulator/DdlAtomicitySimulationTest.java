@@ -230,6 +230,17 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void unrelatedDropDoesNotFailASkippedStatement() {
+        owner.execute("BEGIN", "CREATE TABLE drafts (id int PRIMARY KEY, note text)");
+        other.execute("DROP TABLE migrations");
+
+        String result = owner.query("ALTER TABLE drafts ADD IF NOT EXISTS note text; COMMIT");
+
+        knownBug.expectFailure("ERROR 40001");
+        assertThat(result).isEmpty();
+    }
+
+    @Test
     void cascadeDropsNoViewThatWasReplacedBeforeItsCommit() {
         other.execute("CREATE MATERIALIZED VIEW keys AS SELECT k FROM prices");
         owner.execute("BEGIN", "DROP TABLE prices CASCADE");

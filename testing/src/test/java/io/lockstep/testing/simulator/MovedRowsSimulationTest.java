@@ -100,7 +100,7 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
     @Test
     void helperTableBesideATruncationOfUnreadRowsCausesNoRefusal() {
         session.execute("""
-                BEGIN; TRUNCATE archive; CREATE TABLE copies (id int PRIMARY KEY); INSERT INTO copies VALUES (1), (2);
+                BEGIN; SELECT * FROM stock LIMIT 1; TRUNCATE archive; CREATE TABLE copies (id int PRIMARY KEY); INSERT INTO copies VALUES (1), (2);
                 INSERT INTO archive SELECT id, n FROM stock JOIN copies USING (id); DELETE FROM stock WHERE id IN (1, 2);
                 DROP TABLE copies; COMMIT""");
 
@@ -125,6 +125,30 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
 
         knownBug.expectFailure("but was: \"0\"");
         assertThat(total).isEqualTo("5000");
+    }
+
+    @Test
+    void rollbackKeepsATotalThatTheClientWritesAfterABulkUpdate() {
+        session.execute(
+                "BEGIN; SELECT sum(n) FROM stock; UPDATE stock SET n = 0; UPDATE archive SET n = 5000 WHERE id = 0",
+                "ROLLBACK");
+
+        String total = session.execute("SELECT (SELECT sum(n) FROM stock) + n FROM archive");
+
+        knownBug.expectFailure("but was: \"0\"");
+        assertThat(total).isEqualTo("5000");
+    }
+
+    @Test
+    void queryOfOneRowDoesNotLimitABulkUpdateAfterARefill() {
+        session.execute(
+                "INSERT INTO stock SELECT g, 1 FROM generate_series(5001, 10001) g",
+                "BEGIN; SELECT * FROM stock LIMIT 1; TRUNCATE archive; INSERT INTO archive VALUES (1, 1)");
+
+        String result = session.query("UPDATE stock SET n = 2; COMMIT");
+
+        knownBug.expectFailure("ERROR 54000");
+        assertThat(result).isEmpty();
     }
 
     @Test
