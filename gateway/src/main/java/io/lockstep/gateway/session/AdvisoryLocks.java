@@ -8,6 +8,7 @@ import com.google.common.collect.Multiset;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.protocol.cluster.LockId;
+import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -25,6 +26,20 @@ public final class AdvisoryLocks {
     /** An older grant may expire before the {@link LockWatchdog} notices, so it is requested again. */
     private static final long MAX_GRANT_AGE_NANOS = SECONDS.toNanos(5);
 
+    /** Outlasts an election of the controller. An unlock that takes longer continues in the background. */
+    private static final long RELEASE_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+    /** An acquisition waits as long for the earlier unlocks as for its own request. */
+    private static final long EARLIER_UNLOCKS_TIMEOUT_NANOS = SECONDS.toNanos(15);
+
+    /** How long a request may outlast lock_timeout, so that a short one does not fail on a free lock. */
+    private static final long REQUEST_GRACE_PERIOD_NANOS = SECONDS.toNanos(1);
+
+    private static final SqlError LOCK_TIMEOUT =
+            new SqlError(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+    private static final SqlError UNLOCK_PENDING = new SqlError(
+            SqlState.LOCK_NOT_AVAILABLE,
+            "timed out waiting for the controller to release an earlier advisory lock of this session");
     private static final SqlError LOCKS_LOST = new SqlError(
             SqlState.CONNECTION_FAILURE,
             "terminating connection because its advisory locks may have expired while the node had no contact with the controller");
@@ -58,13 +73,13 @@ public final class AdvisoryLocks {
     }
 
     public LoopFuture<Boolean> tryLock(String key, boolean isTransactionScoped) {
+        session.cancellation().throwIfCancelled();
         if (!isHeld(key) && sessionLocks.elementSet().size() + transactionLocks.size() >= MAX_LOCK_COUNT) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a session can hold at most " + MAX_LOCK_COUNT + " advisory locks");
         }
-        LoopFuture<Boolean> acquisition =
-                isHeld(key) ? LoopFuture.completedFuture(true) : lastRequest.thenCompose(_ -> sendTryLock(key));
+        LoopFuture<Boolean> acquisition = isHeld(key) ? LoopFuture.completedFuture(true) : acquireAfterUnlocks(key);
         return acquisition.thenApply(isAcquired -> {
             if (session.cancellation().reason() != null) {
                 releaseIfUnused(key);
@@ -84,13 +99,21 @@ public final class AdvisoryLocks {
         LoopFuture<Void> acquisition = tryLock(key, isTransactionScoped)
                 .thenCompose(_ -> Futures.repeatWhile(() -> !isHeld(key), () -> {
                     if (timeoutNanos > 0 && session.lane().loop().nowNanos() - startNanos >= timeoutNanos) {
-                        throw new SqlException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+                        throw new SqlException(LOCK_TIMEOUT);
                     }
                     return session.sleep(POLL_INTERVAL_NANOS)
                             .thenCompose(_ -> tryLock(key, isTransactionScoped))
                             .thenAccept(_ -> {});
                 }));
-        return LockWaitReporter.reportUntil(session, new LockId.Advisory(key), acquisition);
+        Cancellable timer = timeoutNanos == 0
+                ? Cancellable.NONE
+                : session.lane()
+                        .loop()
+                        .schedule(
+                                timeoutNanos + REQUEST_GRACE_PERIOD_NANOS,
+                                () -> session.cancellation().cancel(LOCK_TIMEOUT));
+        return LockWaitReporter.reportUntil(
+                session, new LockId.Advisory(key), acquisition.whenComplete((_, _) -> timer.cancel()));
     }
 
     /** Undoes one session-level acquisition, and returns whether there was one. */
@@ -103,7 +126,7 @@ public final class AdvisoryLocks {
         if (wasHeld && !isReplay) {
             releaseIfUnused(key);
         }
-        return lastRequest.thenApply(_ -> wasHeld);
+        return awaitUnlocks(RELEASE_TIMEOUT_NANOS).thenApply(_ -> wasHeld);
     }
 
     /** Undoes one session-level acquisition by the running statement, if it has not unlocked it. */
@@ -145,7 +168,30 @@ public final class AdvisoryLocks {
         List<String> releasedKeys = List.copyOf(keys);
         keys.clear();
         releasedKeys.forEach(this::releaseIfUnused);
-        return lastRequest;
+        return awaitUnlocks(RELEASE_TIMEOUT_NANOS);
+    }
+
+    /**
+     * Waits for the unlocks so far, which continue if {@code timeoutNanos} or a new cancellation ends the wait. Never fails,
+     * because the transaction may have committed.
+     */
+    private LoopFuture<Void> awaitUnlocks(long timeoutNanos) {
+        if (lastRequest.isDone()) {
+            return LoopFuture.DONE;
+        }
+        LoopFuture<Void> wait = new LoopFuture<>();
+        Runnable endWait = () -> wait.complete(null);
+        Cancellable timer = session.lane().loop().schedule(timeoutNanos, endWait);
+        Futures.addCallback(lastRequest, _ -> endWait.run());
+        return session.cancellation().addListener(wait, endWait).whenComplete((_, _) -> timer.cancel());
+    }
+
+    private LoopFuture<Boolean> acquireAfterUnlocks(String key) {
+        return awaitUnlocks(EARLIER_UNLOCKS_TIMEOUT_NANOS)
+                .thenCompose(_ -> session.cancellation()
+                        .startOperation(() -> lastRequest.isDone()
+                                ? sendTryLock(key)
+                                : LoopFuture.failedFuture(new SqlException(UNLOCK_PENDING))));
     }
 
     private boolean isHeld(String key) {

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes continue while the controller, on three nodes of its own, has no majority. */
@@ -124,17 +125,100 @@ class ControllerOutageSimulationTest extends ScriptedSimulationBase {
         assertThat(results).containsExactlyInAnyOrder("1", "ERROR 40P01");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            BEGIN; SELECT pg_advisory_xact_lock(2) | COMMIT                          | ''
+            BEGIN; SELECT pg_advisory_xact_lock(2) | ROLLBACK                        | ''
+            BEGIN; SELECT pg_advisory_xact_lock(2) | SELECT 1/0                      | ERROR 22012
+            SELECT pg_advisory_lock(2)             | SELECT pg_advisory_unlock(2)    | t
+            SELECT pg_advisory_lock(2)             | SELECT pg_advisory_unlock_all() | ''
+            SELECT pg_advisory_lock(2)             | DISCARD ALL                     | ''
+            """)
+    void releaseOfAnAdvisoryLockIsAnsweredWithoutTheController(String lock, String release, String expectedResult) {
+        session.execute(lock);
+        disconnectFromController();
+        session.sendQuery(release);
+        runForSeconds(6);
+
+        assertResponse(expectedResult);
+        assertLockIsFreeAfterReconnection();
+    }
+
     @Test
-    void commitWithAnAdvisoryLockIsAnsweredWithoutTheController() {
-        session = startClusterWithGateway();
-        session.execute("BEGIN", "SELECT pg_advisory_xact_lock(2)");
-        simulation.network().partition(List.of(GATEWAY_ID), List.of(0, 1, 2));
-
+    void statementTimeoutDuringTheReleaseDoesNotFailTheCommit() {
+        session.execute(
+                "SET statement_timeout = '1s'",
+                "BEGIN; SELECT pg_advisory_xact_lock(2); INSERT INTO products VALUES (1)");
+        disconnectFromController();
         session.sendQuery("COMMIT");
-        runForSeconds(25);
+        runForSeconds(2);
 
-        knownBug.expectFailure("[response to COMMIT]");
-        assertThat(session.hasResponse()).as("response to COMMIT").isTrue();
+        assertResponse("");
+        assertThat(openSession(4).query("SELECT id FROM products WHERE id = 1")).isEqualTo("1");
+        assertLockIsFreeAfterReconnection();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"statement_timeout, ERROR 57014", "lock_timeout, ERROR 55P03"})
+    void waitForAnAdvisoryLockTimesOutWithoutTheController(String setting, String expectedResult) {
+        session.execute("SET " + setting + " = '1s'");
+        disconnectFromController();
+
+        // The second attempt waits for the unlock that follows the first.
+        for (int attempt = 0; attempt < 2; attempt++) {
+            session.sendQuery("SELECT pg_advisory_lock(2)");
+            runForSeconds(3);
+            assertResponse(expectedResult);
+        }
+        assertLockIsFreeAfterReconnection();
+    }
+
+    @Test
+    void advisoryLockThatIsGrantedAfterItsTimeoutIsReleased() {
+        session.execute("SET statement_timeout = '100ms'");
+        delayMessagesFrom(3, Duration.ofMillis(300));
+
+        assertThat(session.query("SELECT pg_advisory_lock(2)")).isEqualTo("ERROR 57014");
+        assertLockIsFreeAfterReconnection();
+    }
+
+    @Test
+    void pendingUnlockDoesNotReleaseALaterAcquisition() {
+        session.execute("BEGIN; SELECT pg_advisory_xact_lock(2)");
+        disconnectFromController();
+        session.execute("COMMIT");
+        session.sendQuery("SELECT pg_advisory_lock(2)");
+        runForSeconds(1);
+        simulation.network().heal();
+        runForSeconds(5);
+
+        assertResponse("");
+        assertThat(openSession(4).query("SELECT pg_try_advisory_lock(2)")).isEqualTo("f");
+    }
+
+    @Test
+    void acquisitionBehindAPendingUnlockFailsWithoutTheController() {
+        session.execute("BEGIN; SELECT pg_advisory_xact_lock(2)");
+        killControllerMajority();
+        session.execute("COMMIT");
+
+        assertThat(session.query("SELECT pg_try_advisory_lock(3)")).isEqualTo("ERROR 55P03");
+    }
+
+    private void disconnectFromController() {
+        simulation.network().partition(List.of(3), List.of(0, 1, 2));
+    }
+
+    private void assertResponse(String expectedResult) {
+        assertThat(session.hasResponse()).as("the statement has returned").isTrue();
+        assertThat(session.awaitResult()).isEqualTo(expectedResult);
+    }
+
+    /** The callers reconnect before the 30 s after which the controller would release the lock by itself. */
+    private void assertLockIsFreeAfterReconnection() {
+        simulation.network().heal();
+        runForSeconds(5);
+        assertThat(openSession(4).query("SELECT pg_try_advisory_lock(2)")).isEqualTo("t");
     }
 
     /** Closes a cycle between sessions of two gateways after cutting the links from {@code gatewayId} to {@code unreachableNodeIds}. */
