@@ -11,10 +11,10 @@
 
 Two more independent model testers found the same cause elsewhere. Each case now gets `40001`:
 
-- A skipped statement that also names a private relation binds in neither catalog. It fails if any relation was created, dropped or renamed. At first any
-  change did, even a new column elsewhere.
+- A skipped statement that also names a private relation binds in neither catalog. It fails if a relation has gained or lost a name that one of its notices
+  quotes. At first any change failed it, and then any drop or rename. Independent model testers reported both as regressions.
 - `DROP TABLE ... CASCADE` dropped a view that another session had redefined over other tables. The controller compares a hash of each dropped view's query.
 - A column that another session had added gave `42703`. A statement that fails is bound against both catalogs too.
 
-**Test.** In `DdlAtomicitySimulationTest`, `blockSkipsNoStatementBecauseOfItsOutdatedSchema`, `blockThatMissedAConcurrentChangeCanBeRetried` and
-`cascadeDropsNoViewThatWasReplacedBeforeItsCommit`.
+**Test.** In `DdlAtomicitySimulationTest`, `blockSkipsNoStatementBecauseOfItsOutdatedSchema`, `blockThatMissedAConcurrentChangeCanBeRetried`,
+`unrelatedDropDoesNotFailASkippedStatement` and `cascadeDropsNoViewThatWasReplacedBeforeItsCommit`.

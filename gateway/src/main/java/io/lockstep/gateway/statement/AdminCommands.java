@@ -3,6 +3,7 @@ package io.lockstep.gateway.statement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.lockstep.gateway.query.ConstraintCheck;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
@@ -21,6 +22,7 @@ import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.plan.Command;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The statements that the controller applies: schema changes, rebuilds, users and cluster settings. */
@@ -57,10 +59,9 @@ final class AdminCommands {
         Catalog current = session.lane().cluster().metadata().catalog();
         return SessionWork.compute(session, () -> {
                     List<String> notices = statement.listNoticesIn(base);
-                    // A statement that needs the private changes binds in neither, so any name counts.
+                    // A statement that needs the private changes binds in neither.
                     return notices == null
-                            ? current.listChangedIds(base).stream()
-                                    .allMatch(id -> listNames(base, id).equals(listNames(current, id)))
+                            ? streamChangedNames(base, current).noneMatch(name -> isNamedInNotices(ddl, name))
                             : notices.equals(statement.listNoticesIn(current));
                 })
                 .thenAccept(isUnchanged -> {
@@ -70,6 +71,17 @@ final class AdminCommands {
                                 "an object of this statement was created or dropped concurrently");
                     }
                 });
+    }
+
+    /** Returns the names that a relation has gained or lost between {@code base} and {@code current}. */
+    private static Stream<String> streamChangedNames(Catalog base, Catalog current) {
+        return current.listChangedIds(base).stream()
+                .flatMap(id -> Sets.symmetricDifference(Set.copyOf(listNames(base, id)), Set.copyOf(listNames(current, id))).stream());
+    }
+
+    /** A notice quotes the skipped name as it was written, with or without a schema. */
+    private static boolean isNamedInNotices(Command.Ddl ddl, String name) {
+        return ddl.notices().stream().anyMatch(notice -> notice.contains('"' + name + '"') || notice.contains('.' + name + '"'));
     }
 
     /** Returns the names of the relation {@code id} and of the indexes that are stored in it. */

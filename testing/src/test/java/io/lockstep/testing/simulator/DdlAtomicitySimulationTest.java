@@ -187,6 +187,8 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             DROP INDEX by_name              | CREATE INDEX IF NOT EXISTS by_name ON versions (k, version)
+            DROP TABLE shops CASCADE        | CREATE INDEX IF NOT EXISTS by_name ON versions (k, version)
+            ALTER TABLE orders RENAME TO o  | DROP TABLE IF EXISTS public.o, versions
             ALTER TABLE shops ADD extra int | SELECT extra FROM shops
             CREATE OR REPLACE MATERIALIZED VIEW keys AS SELECT k FROM orders | DROP TABLE carts CASCADE; COMMIT
             """)
@@ -229,15 +231,18 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
                 .isEmpty();
     }
 
-    @Test
-    void unrelatedDropDoesNotFailASkippedStatement() {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DROP TABLE migrations                     | ALTER TABLE drafts ADD IF NOT EXISTS note text
+            ALTER TABLE migrations RENAME TO versions | ALTER TABLE drafts DROP CONSTRAINT IF EXISTS absent
+            DROP TABLE migrations                     | CREATE INDEX by_note ON drafts (note); CREATE INDEX IF NOT EXISTS by_note ON drafts (note)
+            DROP TABLE migrations                     | DROP TABLE IF EXISTS absent, drafts
+            """)
+    void unrelatedDropDoesNotFailASkippedStatement(String concurrentDdl, String statements) {
         owner.execute("BEGIN", "CREATE TABLE drafts (id int PRIMARY KEY, note text)");
-        other.execute("DROP TABLE migrations");
+        other.execute(concurrentDdl);
 
-        String result = owner.query("ALTER TABLE drafts ADD IF NOT EXISTS note text; COMMIT");
-
-        knownBug.expectFailure("ERROR 40001");
-        assertThat(result).isEmpty();
+        assertThat(owner.query(statements + "; COMMIT")).isEmpty();
     }
 
     @Test
