@@ -17,7 +17,13 @@ Remembering one recipient per gateway was rejected by reasoning: two gateways th
 then reported to different nodes, and waited until the link was restored. Gateways now always report to the first three nodes of the list.
 Two would not do for a cycle through both ends of the link.
 
-**Cost.** A wait of over a second that holds locks sends three reports per interval instead of one. Several cut links can still leave the gateways of a
-cycle without a common recipient: `deadlockIsResolvedWhileSeveralLinksAreCut` is the expected failure. Relaying reports was not tried.
+**Third fix.** Several cut links could still separate a gateway from all three. After 5 s, a wait is now also reported to every shard node once a second.
+Two sessions that compete for a row both reach its shard's leader, so their reports meet there. Reporting to all from the start would multiply the
+messages of every short wait in a large cluster.
 
-**Test.** `ControllerOutageSimulationTest.deadlockIsResolved` and `deadlockIsResolvedWhileOneLinkIsCut`.
+**Cost.** A wait of over a second that holds locks sends three reports per interval instead of one, and after 5 s one per second to each other shard node.
+
+**What remains.** Three gateways that each lack the link to another of three shard nodes have no common recipient:
+`deadlockIsResolvedIfItsGatewaysReachNoCommonNode` is the expected failure. That needs relayed reports, which were not tried.
+
+**Test.** In `ControllerOutageSimulationTest`, `deadlockIsResolved`, `deadlockIsResolvedWhileOneLinkIsCut` and `deadlockIsResolvedWhileSeveralLinksAreCut`.

@@ -30,6 +30,12 @@ final class LockWaitReporter implements Cancellable {
     /** One cut link has two ends, so every gateway reaches one of three nodes. */
     private static final int MIN_RECIPIENT_COUNT = 3;
 
+    /** Several cut links can separate the gateways from those three, so a wait goes to all nodes after this many rounds. */
+    private static final int FIRST_BROADCAST_ROUND = 20;
+
+    /** Once a second, well within the 3 s for which a detector keeps a report. */
+    private static final int ROUNDS_PER_BROADCAST = 5;
+
     private static final SqlError DEADLOCK = new SqlError(SqlState.DEADLOCK_DETECTED, "deadlock detected")
             .withHint("Retry the transaction. Transactions that take their locks in the same order do not deadlock.");
 
@@ -60,6 +66,7 @@ final class LockWaitReporter implements Cancellable {
     private final long startMicros;
     private final Map<Integer, Recipient> recipientsByNodeId = new HashMap<>();
     private Cancellable timer;
+    private long roundCount;
     private boolean isCancelled;
 
     /** Starts reporting {@code wait}, which began {@code elapsedNanos} ago. Cancel the reporter when the wait ends. */
@@ -95,6 +102,8 @@ final class LockWaitReporter implements Cancellable {
             return;
         }
         Set<LockId> awaitedLocks = wait.streamAwaitedLocks().collect(ImmutableSet.toImmutableSet());
+        roundCount++;
+        boolean isBroadcast = roundCount >= FIRST_BROADCAST_ROUND && roundCount % ROUNDS_PER_BROADCAST == 0;
         int recipientCount = 0;
         boolean isAnyResponsive = false;
         for (int nodeId : listRecipientIds()) {
@@ -102,7 +111,7 @@ final class LockWaitReporter implements Cancellable {
             isAnyResponsive |= !recipient.isAwaitingResponse && !recipient.hasFailed;
             recipient.sendReport(heldLocks, awaitedLocks);
             recipientCount++;
-            if (isAnyResponsive && recipientCount >= MIN_RECIPIENT_COUNT) {
+            if (!isBroadcast && isAnyResponsive && recipientCount >= MIN_RECIPIENT_COUNT) {
                 return;
             }
         }

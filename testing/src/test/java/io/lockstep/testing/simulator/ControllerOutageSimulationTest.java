@@ -9,6 +9,7 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.simulation.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,8 +122,33 @@ class ControllerOutageSimulationTest extends ScriptedSimulationBase {
         startCluster(7, new ClusterSettings(1, 7, 1, 0, 1, 2, 300), _ -> List.of(Role.values()));
         List<String> results = runDeadlock(5, 6, List.of(0, 1, 2));
 
-        knownBug.expectFailure("ERROR 55P03");
         assertThat(results).containsExactlyInAnyOrder("1", "ERROR 40P01");
+    }
+
+    @Test
+    void deadlockIsResolvedIfItsGatewaysReachNoCommonNode() {
+        startCluster(6, DEFAULT_SETTINGS, id -> id < 3 ? List.of(Role.values()) : List.of(Role.GATEWAY));
+        session = openSession(0);
+        session.execute("CREATE TABLE a (k int PRIMARY KEY)");
+        cluster.waitUntil(
+                Duration.ofSeconds(60),
+                () -> session.queryInt("SELECT count(DISTINCT leader_node_id) FROM lockstep.shards") == 3 ? "" : "unbalanced leaders");
+        List<String> inserts = Stream.of(0, 1, 2)
+                .map(id -> session.queryInt("SELECT shard_id FROM lockstep.shards WHERE leader_node_id = " + id))
+                .map(shardId -> "INSERT INTO a VALUES (" + session.findKeyOfShard(shardId) + ")")
+                .toList();
+        List<ScriptedSession> sessions = Stream.of(3, 4, 5).map(this::openSession).toList();
+        for (int i = 0; i < 3; i++) {
+            sessions.get(i).execute("SET lockstep.atomicity = 'per_key'", "SET lock_timeout = '20s'", "BEGIN", inserts.get(i));
+        }
+        for (int i = 0; i < 3; i++) {
+            simulation.network().partition(List.of(3 + i), List.of((i + 2) % 3));
+            sessions.get(i).sendQuery(inserts.get((i + 1) % 3) + "; ROLLBACK");
+        }
+        List<String> results = sessions.stream().map(ScriptedSession::awaitResult).toList();
+
+        knownBug.expectFailure("ERROR 55P03");
+        assertThat(results).containsExactlyInAnyOrder("", "", "ERROR 40P01");
     }
 
     @ParameterizedTest
