@@ -91,10 +91,13 @@ public final class TransactionIsolation {
                 : level;
     }
 
-    public void setModes(TransactionModes modes) {
-        boolean isChange = (modes.isolation() != null && modes.isolation() != getLevel())
+    public boolean changesModes(TransactionModes modes) {
+        return (modes.isolation() != null && modes.isolation() != getLevel())
                 || (modes.isReadOnly() != null && modes.isReadOnly() != isReadOnly());
-        if (isChange && transaction.hasAccessedRows()) {
+    }
+
+    public void setModes(TransactionModes modes) {
+        if (changesModes(modes) && transaction.hasAccessedRows()) {
             throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION, "transaction modes must be set before any query");
         }
         level = modes.isolation() == null ? getLevel() : modes.isolation();

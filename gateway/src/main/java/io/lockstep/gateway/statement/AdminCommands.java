@@ -76,12 +76,15 @@ final class AdminCommands {
     /** Returns the names that a relation has gained or lost between {@code base} and {@code current}. */
     private static Stream<String> streamChangedNames(Catalog base, Catalog current) {
         return current.listChangedIds(base).stream()
-                .flatMap(id -> Sets.symmetricDifference(Set.copyOf(listNames(base, id)), Set.copyOf(listNames(current, id))).stream());
+                .flatMap(id ->
+                        Sets.symmetricDifference(Set.copyOf(listNames(base, id)), Set.copyOf(listNames(current, id)))
+                                .stream());
     }
 
     /** A notice quotes the skipped name as it was written, with or without a schema. */
     private static boolean isNamedInNotices(Command.Ddl ddl, String name) {
-        return ddl.notices().stream().anyMatch(notice -> notice.contains('"' + name + '"') || notice.contains('.' + name + '"'));
+        return ddl.notices().stream()
+                .anyMatch(notice -> notice.contains('"' + name + '"') || notice.contains('.' + name + '"'));
     }
 
     /** Returns the names of the relation {@code id} and of the indexes that are stored in it. */

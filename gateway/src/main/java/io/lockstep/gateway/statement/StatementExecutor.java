@@ -196,6 +196,14 @@ public final class StatementExecutor {
 
     private LoopFuture<Void> startCompiled(CompiledStatement statement, Portal portal, long rowLimit) {
         session.checkAccess(statement.requiredPrivilege(), statement.bound().tag());
+        if (session.coordinator().hasOnlyDdlBeforeBlock()) {
+            if (needsDdlBeforeBlockCommitted(statement.command())) {
+                return session.coordinator().commitDdlBeforeBlock().thenCompose(_ -> bindToCatalog(portal, rowLimit));
+            }
+            if (!mayOnlyChangeSettings(statement)) {
+                session.coordinator().recordBlockStatement();
+            }
+        }
         if ((session.schema().isActive() || session.coordinator().hasRowsBeforeDdl())
                 && !session.coordinator().isInBlock()) {
             LoopFuture<Void> earlyCommit = commitEarlierPartOfScript(statement);
@@ -234,7 +242,10 @@ public final class StatementExecutor {
                 && (command instanceof Command.Subscribe
                         || command instanceof Command.AlterSystem
                         || (command instanceof SessionCommand.Begin
-                                && !session.schema().discardsData()))) {
+                                && !session.schema().discardsData()
+                                && (coordinator.rows().isActive()
+                                        || coordinator.hasCommittedRows()
+                                        || needsDdlBeforeBlockCommitted(command))))) {
             return flushWrites().thenCompose(_ -> coordinator.commitSchemaEarly());
         }
         // Views and the foreign keys of other shard key values see only committed rows.
@@ -246,6 +257,25 @@ public final class StatementExecutor {
                         && ((statement.readsViews() && coordinator.hasUsedSeveralKeys())
                                 || (session.settings().isPerKey() && statement.findWritePlan() != null));
         return needsCommittedRows ? flushWrites().thenCompose(_ -> coordinator.commitWritesEarly()) : null;
+    }
+
+    /** Uncommitted DDL would refuse a change of the block's modes, and some of its bulk writes. */
+    private boolean needsDdlBeforeBlockCommitted(Command command) {
+        return switch (command) {
+            case SessionCommand.Commit _, SessionCommand.Rollback _ -> false;
+            case SessionCommand.Begin begin when transaction.isolation().changesModes(begin.modes()) -> true;
+            case SessionCommand.SetTransaction set
+            when !set.isSessionDefault() && transaction.isolation().changesModes(set.modes()) -> true;
+            default -> session.settings().isPerKey();
+        };
+    }
+
+    private static boolean mayOnlyChangeSettings(CompiledStatement statement) {
+        return switch (statement.command()) {
+            case SessionCommand.SetSetting _, SessionCommand.SetTransaction _ -> true;
+            case Command.Query _ -> !statement.accessesRows();
+            default -> false;
+        };
     }
 
     private LoopFuture<Void> runWithRetry(CompiledStatement statement, Portal portal, long rowLimit) {

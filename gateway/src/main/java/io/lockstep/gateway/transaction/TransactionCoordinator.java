@@ -47,6 +47,7 @@ public final class TransactionCoordinator {
     /** Those writes, from the use of another shard key value until they have committed. */
     private @Nullable RowParticipant detachedRows;
 
+    private boolean hasOnlyDdlBeforeBlock;
     private boolean hasCommittedRows;
     private boolean hasCommittedSchema;
 
@@ -92,8 +93,25 @@ public final class TransactionCoordinator {
         if (isInBlock()) {
             context.sendWarning(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
         }
+        hasOnlyDdlBeforeBlock = !isInBlock() && schema.isActive() && !schema.discardsData();
         state = new Block(chooseTimestamp());
         hasRowsBeforeDdl = false;
+    }
+
+    /** Returns whether the block holds nothing but DDL from before its BEGIN, which may still commit without it. */
+    public boolean hasOnlyDdlBeforeBlock() {
+        return hasOnlyDdlBeforeBlock;
+    }
+
+    /** From then on, the DDL from before BEGIN ends with the block. */
+    public void recordBlockStatement() {
+        hasOnlyDdlBeforeBlock = false;
+    }
+
+    /** Commits that DDL, and continues the block. Requires {@link #hasOnlyDdlBeforeBlock}. */
+    public LoopFuture<Void> commitDdlBeforeBlock() {
+        hasOnlyDdlBeforeBlock = false;
+        return commitRowsAndSchemaEarly();
     }
 
     /** After a failure, the caller must {@link #abort}. */
@@ -415,6 +433,7 @@ public final class TransactionCoordinator {
         }
         hasRowsBeforeDdl = false;
         detachedRows = null;
+        hasOnlyDdlBeforeBlock = false;
         hasCommittedRows = false;
         hasCommittedSchema = false;
         return context.finishTransaction(isCommitted);

@@ -132,20 +132,25 @@ class ControllerOutageSimulationTest extends ScriptedSimulationBase {
         session.execute("CREATE TABLE a (k int PRIMARY KEY)");
         cluster.waitUntil(
                 Duration.ofSeconds(60),
-                () -> session.queryInt("SELECT count(DISTINCT leader_node_id) FROM lockstep.shards") == 3 ? "" : "unbalanced leaders");
+                () -> session.queryInt("SELECT count(DISTINCT leader_node_id) FROM lockstep.shards") == 3
+                        ? ""
+                        : "unbalanced leaders");
         List<String> inserts = Stream.of(0, 1, 2)
                 .map(id -> session.queryInt("SELECT shard_id FROM lockstep.shards WHERE leader_node_id = " + id))
                 .map(shardId -> "INSERT INTO a VALUES (" + session.findKeyOfShard(shardId) + ")")
                 .toList();
-        List<ScriptedSession> sessions = Stream.of(3, 4, 5).map(this::openSession).toList();
+        List<ScriptedSession> sessions =
+                Stream.of(3, 4, 5).map(this::openSession).toList();
         for (int i = 0; i < 3; i++) {
-            sessions.get(i).execute("SET lockstep.atomicity = 'per_key'", "SET lock_timeout = '20s'", "BEGIN", inserts.get(i));
+            sessions.get(i)
+                    .execute("SET lockstep.atomicity = 'per_key'", "SET lock_timeout = '20s'", "BEGIN", inserts.get(i));
         }
         for (int i = 0; i < 3; i++) {
             simulation.network().partition(List.of(3 + i), List.of((i + 2) % 3));
             sessions.get(i).sendQuery(inserts.get((i + 1) % 3) + "; ROLLBACK");
         }
-        List<String> results = sessions.stream().map(ScriptedSession::awaitResult).toList();
+        List<String> results =
+                sessions.stream().map(ScriptedSession::awaitResult).toList();
 
         knownBug.expectFailure("ERROR 55P03");
         assertThat(results).containsExactlyInAnyOrder("", "", "ERROR 40P01");

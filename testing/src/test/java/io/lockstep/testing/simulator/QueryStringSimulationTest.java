@@ -203,6 +203,74 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
         assertThat(session.execute("SELECT count(*) FROM orders, notes")).isEqualTo("1");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "BEGIN",
+                "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE",
+                "BEGIN; INSERT INTO notes VALUES (1); INSERT INTO orders VALUES (1, 5)",
+                "BEGIN; ALTER TABLE notes ADD body text; INSERT INTO notes VALUES (1, 'a')",
+                "BEGIN; SAVEPOINT s; DROP TABLE notes; ROLLBACK TO s; INSERT INTO notes VALUES (1)",
+                "BEGIN; SET LOCAL lockstep.atomicity = 'per_key'",
+                "SELECT id FROM notes WHERE id = 1; TABLE notes; BEGIN; BEGIN"
+            })
+    void beginTakesEarlierDdlIntoTheBlock(String block) {
+        String script =
+                "CREATE TABLE notes (id int PRIMARY KEY); ALTER TABLE orders ADD cents int; CREATE USER clerk PASSWORD 'a'; "
+                        + block;
+        ScriptedSession other = openSession(1);
+
+        session.execute(script, "ROLLBACK");
+
+        assertThat(other.query("TABLE notes")).isEqualTo("ERROR 42P01");
+        assertThat(other.query("SELECT cents FROM orders")).isEqualTo("ERROR 42703");
+        assertThat(other.query("DROP USER clerk")).isEqualTo("ERROR 42704");
+
+        session.execute(script, "COMMIT");
+
+        assertThat(other.query("DROP USER clerk; SELECT cents FROM orders; SELECT id FROM notes"))
+                .isEqualTo(block.contains("INSERT") ? "1" : "");
+    }
+
+    @Test
+    void errorInABlockRollsBackTheDdlBeforeIt() {
+        assertThat(session.query("CREATE TABLE notes (id int PRIMARY KEY); BEGIN; SELECT 1/0; COMMIT"))
+                .isEqualTo("ERROR 22012");
+        session.execute("ROLLBACK");
+
+        assertThat(session.query("TABLE notes")).isEqualTo("ERROR 42P01");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO notes VALUES (1); BEGIN",
+                "SET lockstep.atomicity = 'per_key'; BEGIN",
+                "BEGIN READ ONLY",
+                "ALTER SYSTEM SET resume_node = 1"
+            })
+    void errorRollsBackDdlBeforeTheEndOfAPart(String statements) {
+        assertThat(session.query("CREATE TABLE notes (id int PRIMARY KEY); " + statements + "; SELECT 1/0"))
+                .isEqualTo("ERROR 22012");
+        session.execute("ROLLBACK");
+
+        knownBug.expectFailure("but was: \"0\"");
+        assertThat(session.query("SELECT count(*) FROM notes WHERE id = 2")).isEqualTo("ERROR 42P01");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SET LOCAL lock_timeout = 0; SET LOCAL lockstep.atomicity = 'per_key' | 5000
+            SELECT set_config('lockstep.atomicity', 'per_key', true)             | 5000
+            SET TRANSACTION ISOLATION LEVEL SERIALIZABLE                         | 1
+            """)
+    void ddlBeforeABlockDoesNotRestrictItsSettings(String settings, int rowCount) {
+        session.execute("ALTER TABLE orders ALTER id TYPE bigint; BEGIN; " + settings
+                + "; INSERT INTO orders SELECT g FROM generate_series(1, " + rowCount + ") g; COMMIT");
+
+        assertThat(session.queryInt("SELECT count(*) FROM orders")).isEqualTo(rowCount);
+    }
+
     @Test
     void ddlBeforeABlockDoesNotRestrictIt() {
         session.execute(
