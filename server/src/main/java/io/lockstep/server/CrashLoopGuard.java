@@ -232,6 +232,7 @@ final class CrashLoopGuard implements ReplicaAdmission {
             if (dataflow != null
                     && suspect != null
                     && replica.appliedCut() < suspect.targetCut
+                    && !isRetiredInQuarantine(dataflow)
                     && (!failures.containsKey(dataflow.id()) || getCrashCount(dataflow.indexId()) > 0)) {
                 suspect.lastLagNanos = nowNanos;
             }
@@ -243,6 +244,11 @@ final class CrashLoopGuard implements ReplicaAdmission {
                 crashCounts.remove(indexId);
             }
         }
+    }
+
+    /** Such a dataflow does not run, so it neither catches up nor causes a crash. */
+    private boolean isRetiredInQuarantine(Dataflow dataflow) {
+        return dataflow.state() == Dataflow.State.RETIRED && decisionsByDataflowId.containsKey(dataflow.id());
     }
 
     private boolean delaysNextAdmission(int indexId, Suspect suspect, long nowNanos) {
