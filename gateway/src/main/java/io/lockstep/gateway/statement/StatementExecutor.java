@@ -95,7 +95,13 @@ public final class StatementExecutor {
         if (pageQuery != null) {
             previousCommand = pageQuery.command();
             long progress = session.progress();
-            return retryIfStale(pageReads.execute(pageQuery, portal), progress, pageQuery, portal, rowLimit);
+            return retryIfStale(
+                    pageReads.execute(pageQuery, portal),
+                    progress,
+                    /* followsDdl= */ false,
+                    pageQuery,
+                    portal,
+                    rowLimit);
         }
         boolean joinsQueuedWrites = command instanceof Command.Write || command instanceof SessionCommand.Commit;
         return replies.isEmpty() || joinsQueuedWrites
@@ -293,12 +299,19 @@ public final class StatementExecutor {
             }
         }
         long progress = session.progress();
-        return retryIfStale(dispatchCommand(statement, portal, rowLimit), progress, statement, portal, rowLimit);
+        boolean followsDdl = session.schema().isActive();
+        return retryIfStale(
+                dispatchCommand(statement, portal, rowLimit), progress, followsDdl, statement, portal, rowLimit);
     }
 
     /** Starts the statement again if its plan is stale or its cut expires while the session is still at {@code progress}. */
     private LoopFuture<Void> retryIfStale(
-            LoopFuture<Void> outcome, long progress, CompiledStatement statement, Portal portal, long rowLimit) {
+            LoopFuture<Void> outcome,
+            long progress,
+            boolean followsDdl,
+            CompiledStatement statement,
+            Portal portal,
+            long rowLimit) {
         if (outcome.hasSucceeded()) {
             return outcome;
         }
@@ -306,7 +319,7 @@ public final class StatementExecutor {
             if (retries == null) {
                 retries = new StatementRetries(session);
             }
-            return retries.awaitRetry(statement, portal, failure, session.progress() != progress)
+            return retries.awaitRetry(statement, portal, failure, session.progress() != progress, followsDdl)
                     .thenCompose(_ -> bindToCatalog(portal, rowLimit));
         });
     }

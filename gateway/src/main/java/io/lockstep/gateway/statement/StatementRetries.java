@@ -22,7 +22,8 @@ final class StatementRetries {
     }
 
     /** Completes when the statement can be planned again, or fails with {@code failure} if that would not help. */
-    LoopFuture<?> awaitRetry(CompiledStatement statement, Portal portal, Throwable failure, boolean hasHadEffect) {
+    LoopFuture<?> awaitRetry(
+            CompiledStatement statement, Portal portal, Throwable failure, boolean hasHadEffect, boolean followsDdl) {
         long catalogVersion = statement.catalog().version();
         if (statement.command() instanceof Command.Ddl ddl && conflictsWithOtherDdl(ddl, failure)) {
             return session.awaitCut(
@@ -35,7 +36,7 @@ final class StatementRetries {
             return schema.awaitCommit(schema.getCatalog());
         }
         boolean isStale = Futures.isError(failure, ShardResult.STALE_PLAN);
-        if (hasHadEffect || !(isStale || canRetryAtNewerCut(statement, failure))) {
+        if (hasHadEffect || !(isStale || canRetryAtNewerCut(statement, failure, followsDdl))) {
             return LoopFuture.failedFuture(failure);
         }
         portal.close();
@@ -53,9 +54,13 @@ final class StatementRetries {
                                 || Futures.hasSqlState(failure, SqlState.DUPLICATE_TABLE)));
     }
 
-    /** The first partition chooses the cut of a query. If its replica lags, the others may have dropped that cut. */
-    private boolean canRetryAtNewerCut(CompiledStatement statement, Throwable failure) {
-        return statement.command() instanceof Command.Query
+    /**
+     * The first partition chooses the cut of a query. If its replica lags, the others may have dropped that cut. A write that
+     * follows uncommitted DDL may commit it, so its failure can be that of the DDL's row checks, which a retry would hide.
+     */
+    private boolean canRetryAtNewerCut(CompiledStatement statement, Throwable failure, boolean followsDdl) {
+        Command command = statement.command();
+        return (command instanceof Command.Query || (command instanceof Command.Write && !followsDdl))
                 && !session.transaction().isolation().holdsOneCut()
                 && (firstCutExpiryNanos == null
                         || session.lane().loop().nowNanos() - firstCutExpiryNanos

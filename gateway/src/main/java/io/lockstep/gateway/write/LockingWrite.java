@@ -132,8 +132,9 @@ final class LockingWrite {
             session.restartStatement();
             return runAttempt();
         }
-        if (Futures.isError(failure, ShardResult.STALE_PLAN)) {
-            // The locks would bind the new plan to the old schema.
+        if (Futures.isError(failure, ShardResult.STALE_PLAN)
+                || Futures.hasSqlState(failure, SqlState.SNAPSHOT_TOO_OLD)) {
+            // The statement starts again and takes its own locks. These would bind a new plan to the old schema.
             if (isWholeTransaction) {
                 var _ = getRows().abort();
             } else {

@@ -31,7 +31,7 @@ public final class RpcEndpoint {
 
     public record Request(long callId, Message body) implements Message {}
 
-    record Response(long callId, Message body) implements Message {}
+    public record Response(long callId, Message body) implements Message {}
 
     /** Tells a caller that its request is still being served, and asks whether it still waits. */
     record KeepAlive(long callId) implements Message {}

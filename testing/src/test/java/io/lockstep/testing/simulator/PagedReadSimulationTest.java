@@ -37,6 +37,41 @@ class PagedReadSimulationTest extends ScriptedSimulationBase {
                 .isEqualTo("ERROR 72000");
     }
 
+    @Test
+    void largeResultKeepsItsCut() {
+        String result = queryAcrossRestart("SELECT id, repeat('x', 100) FROM history WHERE customer_id = 1");
+
+        knownBug.expectFailure("ERROR 72000");
+        assertThat(result.split(";")).hasSize(9000);
+    }
+
+    @Test
+    void writeReadsItsSourceAgainAtANewerCut() {
+        assertThat(queryAcrossRestart("INSERT INTO orders SELECT 2, id FROM history"
+                        + " WHERE customer_id = 1 AND id % 3000 = 0 RETURNING id"))
+                .isEqualTo("6000;9000");
+        assertThat(session.query("SELECT id FROM orders WHERE customer_id = 2")).isEqualTo("6000;9000");
+    }
+
+    @Test
+    void writeDiscardsTheRowsThatItHasOnlyBuffered() {
+        session.execute("CREATE TABLE copies (customer_id int, id serial, PRIMARY KEY (customer_id, id))");
+
+        assertThat(queryAcrossRestart("INSERT INTO copies SELECT customer_id FROM history WHERE customer_id = 1"))
+                .isEmpty();
+        assertThat(session.queryInt("SELECT count(*) FROM copies WHERE customer_id = 1"))
+                .isEqualTo(8999);
+    }
+
+    @Test
+    void writeThatHasSentRowsIsNotRepeated() {
+        assertThat(queryAcrossRestart("INSERT INTO orders SELECT 2, generate_series(3 * id, 3 * id + 2)"
+                        + " FROM history WHERE customer_id = 1"))
+                .isEqualTo("ERROR 72000");
+        assertThat(session.queryInt("SELECT count(*) FROM orders WHERE customer_id = 2"))
+                .isZero();
+    }
+
     private String queryAcrossRestart(String sql) {
         AtomicBoolean hasRequestedSecondPage = new AtomicBoolean();
         simulation.network().setInterceptor((sender, _, message) -> {
