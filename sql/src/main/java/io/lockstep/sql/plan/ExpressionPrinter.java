@@ -9,6 +9,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Writes bound expressions as SQL, for EXPLAIN and for the definitions in {@code pg_catalog}. */
 public final class ExpressionPrinter {
@@ -95,13 +96,34 @@ public final class ExpressionPrinter {
     private String printCall(Expression.Call call) {
         String name = call.function().substring(0, call.function().indexOf('('));
         if (!isOperator(call)) {
-            return name + "(" + printAll(call.arguments()) + ")";
+            return name + "(" + printAll(listWrittenArguments(name, call.arguments())) + ")";
         }
         List<String> operands = Lists.transform(call.arguments(), this::printOperand);
         if (name.equals("[]")) {
             return operands.getFirst() + "[" + operands.getLast() + "]";
         }
         return operands.size() == 1 ? name + " " + operands.getFirst() : String.join(" " + name + " ", operands);
+    }
+
+    /** The binder packs variadic arguments into an array, which as SQL would be a single argument. */
+    private static List<Expression> listWrittenArguments(String name, List<Expression> arguments) {
+        if (arguments.isEmpty() || !(arguments.getLast() instanceof Expression.ArrayConstructor array)) {
+            return arguments;
+        }
+        return switch (name) {
+            case "greatest", "least", "concat" -> array.elements();
+            case "concat_ws", "format" ->
+                Stream.concat(Stream.of(arguments.getFirst()), array.elements().stream())
+                        .toList();
+            case "jsonb_build_object", "jsonb_build_array" ->
+                Lists.transform(
+                        array.elements(),
+                        element -> element instanceof Expression.Call call
+                                        && call.function().startsWith("to_jsonb(")
+                                ? call.arguments().getFirst()
+                                : element);
+            default -> arguments;
+        };
     }
 
     private static boolean isOperator(Expression.Call call) {

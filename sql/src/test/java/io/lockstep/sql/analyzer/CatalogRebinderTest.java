@@ -207,6 +207,11 @@ class CatalogRebinderTest {
                 "'N1 9GU'::char(3) = 'N1'",
                 "(v > 0)::name = 't'",
                 "v * 2 >= 0",
+                "greatest(v, 1) * 2 > 0",
+                "least(v, 2000000001) * 2 > 0",
+                "concat(b, v * 2, v > 0) = 'N1 9GU4000000000t'",
+                "concat_ws('-', b, v * 2) = format('%s-%s', b, v * 2)",
+                "jsonb_build_array(v * 2) ->> 0 = jsonb_build_object(b, v * 2) ->> b",
                 "b <> '' AND coalesce(v, 0) + v BETWEEN 0.5 AND 5000000000"
             })
     void upgradeCorrectsACheckWithoutText(String condition) {
