@@ -42,6 +42,15 @@ with the missing metadata. It then follows that peer's feed for the 2 s of a sub
 Rows that a survivor received while it ran an earlier release are beyond any fix in this one. The recovery could see their catalog version in
 the log, but no survivor has that catalog, and rows carry only a storage id: those after a `TRUNCATE` look like those of a new table.
 
+**Fourth fix, in part.** A minute after such a recovery, `DroppedDataCleaner` took those rows for a dropped table's and deleted them without a message.
+The catalog now records the ids that each recovery skips. Rows under such an id can only come from lost DDL, so the cleaner keeps them and logs a warning.
+That costs their disk space for good, and one field in the catalog, which earlier releases ignore and drop.
+
+They are still unreadable. With two tables of the same columns, a lost `TRUNCATE` of either and the same insert leave the same bytes on the survivor, so no
+recovery can tell whose rows they are. Refusing to recover was rejected, because the operator has no newer schema to offer. In `LostControllerEntriesSimulationTest`,
+`rowsWhoseCatalogNoSurvivorHasStayOnDisk` found 0 of 5 rows before the fix, and `rowsWhoseCatalogNoSurvivorHasAreRead` is expected to fail. Real nodes that had run
+feature version 1 logged the warning, and that release still opened their directories afterwards.
+
 **Tests.** `LostControllerEntriesSimulationTest`, with `survivorThatGotRowsButNoMetadataReadsThem` and
 `indexMatchesTheRowsOfASurvivorThatGotNoCatalog` for the second and third fix, and
 `ForcedRecoverySimulationTest.indexWhoseDropWasLostMatchesTheRows`.

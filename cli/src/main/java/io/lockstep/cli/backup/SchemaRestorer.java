@@ -166,7 +166,8 @@ final class SchemaRestorer {
                 List.copyOf(saved.sequences()),
                 saved.users(),
                 List.of(),
-                saved.featureVersion()));
+                saved.featureVersion(),
+                List.of()));
     }
 
     private void publishCatalog(Catalog catalog) throws SQLException {

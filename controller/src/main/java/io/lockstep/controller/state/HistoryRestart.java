@@ -49,7 +49,7 @@ public final class HistoryRestart {
                 (_, node) -> node.withLiveness(ClusterNode.Liveness.DEAD).withStopped(true)));
         Catalog recovered = CatalogRecovery.recoverCatalog(state, survivors);
         Catalog catalog =
-                recovered.withVersion(recovered.version() + SKIPPED_IDS).reserveIds(SKIPPED_IDS);
+                recovered.withVersion(recovered.version() + SKIPPED_IDS).skipIds(SKIPPED_IDS);
         long cutNumber = (state.cuts().latestCut().number() / SKIPPED_CUTS + 2) * SKIPPED_CUTS;
         ClusterMetadata metadata = new ClusterMetadata(
                 old.clusterId(),

@@ -15,12 +15,15 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the rows of dropped and truncated tables and the entries of dropped indexes, after a delay in which scans of
  * earlier cuts can start. A table leaves a marker, so that a later scan is refused instead of finding it empty.
  */
 public final class DroppedDataCleaner {
+    private static final Logger LOG = LoggerFactory.getLogger(DroppedDataCleaner.class);
     private static final long DELAY_NANOS = SECONDS.toNanos(60);
     private static final byte[] EMPTY = {};
 
@@ -60,7 +63,15 @@ public final class DroppedDataCleaner {
                     deletePrefix(batch, StorageKeys.forIndexEntry(shardId, storageId, Ints.toByteArray(indexId)));
                 }
             }
-            if (!liveIds.contains(storageId)) {
+            if (liveIds.contains(storageId)) {
+                continue;
+            }
+            if (catalog.isSkippedId(storageId)) {
+                LOG.warn(
+                        "Shard {} keeps rows of storage id {} that no table shows, because a forced recovery lost their CREATE TABLE or TRUNCATE",
+                        shardId,
+                        storageId);
+            } else {
                 deletePrefix(batch, StorageKeys.forRow(shardId, storageId, EMPTY));
                 batch.put(StorageKeys.forDroppedTable(shardId, storageId), EMPTY);
             }

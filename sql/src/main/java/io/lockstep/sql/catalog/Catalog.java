@@ -29,9 +29,21 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
     public static final int FIRST_ID = 16384;
 
     public static final Catalog EMPTY = new Catalog(new Contents(
-            0, FIRST_ID, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), FeatureVersion.LATEST));
+            0,
+            FIRST_ID,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            FeatureVersion.LATEST,
+            List.of()));
 
-    /** The stored form of a catalog. */
+    /** The ids from {@code firstId} to {@code endId - 1}. */
+    public record IdRange(int firstId, int endId) {}
+
+    /** The stored form of a catalog. Earlier releases store no {@code skippedIds}. */
     public record Contents(
             long version,
             int nextId,
@@ -41,7 +53,8 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
             List<Sequence> sequences,
             List<User> users,
             List<TableLock> tableLocks,
-            int featureVersion) {
+            int featureVersion,
+            @Nullable List<IdRange> skippedIds) {
         public List<CatalogObject> listDefinitions() {
             return ImmutableList.copyOf(Iterables.concat(tables, views, indexes, sequences));
         }
@@ -60,6 +73,7 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
     private final List<User> users;
     private final List<TableLock> tableLocks;
     private final int featureVersion;
+    private final List<IdRange> skippedIds;
 
     public Catalog(Contents contents) {
         this(
@@ -69,7 +83,8 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
                 new Lineage(new Object(), null, Set.of()),
                 contents.users(),
                 contents.tableLocks(),
-                contents.featureVersion());
+                contents.featureVersion(),
+                Objects.requireNonNullElse(contents.skippedIds(), List.of()));
     }
 
     private Catalog(
@@ -79,7 +94,8 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
             Lineage lineage,
             List<User> users,
             List<TableLock> tableLocks,
-            int featureVersion) {
+            int featureVersion,
+            List<IdRange> skippedIds) {
         this.version = version;
         this.nextId = nextId;
         this.relations = relations;
@@ -87,6 +103,7 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
         this.users = users;
         this.tableLocks = tableLocks;
         this.featureVersion = featureVersion;
+        this.skippedIds = skippedIds;
     }
 
     public static Catalog fromEncodedForm(Contents contents) {
@@ -104,7 +121,8 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
                 List.copyOf(sequences()),
                 users,
                 tableLocks,
-                featureVersion);
+                featureVersion,
+                skippedIds);
     }
 
     public long version() {
@@ -156,16 +174,31 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
     }
 
     public Catalog withVersion(long newVersion) {
-        return new Catalog(newVersion, nextId, relations, lineage, users, tableLocks, featureVersion);
+        return new Catalog(newVersion, nextId, relations, lineage, users, tableLocks, featureVersion, skippedIds);
     }
 
     /** Returns this version with the ids from {@code nextId} to {@code nextId + count - 1} marked as used. */
     public Catalog reserveIds(int count) {
-        return new Catalog(version, nextId + count, relations, lineage, users, tableLocks, featureVersion);
+        return new Catalog(version, nextId + count, relations, lineage, users, tableLocks, featureVersion, skippedIds);
+    }
+
+    /** Reserves {@code count} ids that the versions lost in a forced recovery may have used. */
+    public Catalog skipIds(int count) {
+        return reserveIds(count)
+                .withSkippedIds(Stream.concat(skippedIds.stream(), Stream.of(new IdRange(nextId, nextId + count)))
+                        .toList());
+    }
+
+    public boolean isSkippedId(int id) {
+        return skippedIds.stream().anyMatch(range -> id >= range.firstId() && id < range.endId());
+    }
+
+    Catalog withSkippedIds(List<IdRange> newSkippedIds) {
+        return new Catalog(version, nextId, relations, lineage, users, tableLocks, featureVersion, newSkippedIds);
     }
 
     public Catalog withFeatureVersion(int newFeatureVersion) {
-        return new Catalog(version, nextId, relations, lineage, users, tableLocks, newFeatureVersion);
+        return new Catalog(version, nextId, relations, lineage, users, tableLocks, newFeatureVersion, skippedIds);
     }
 
     /** Replaces definitions without validating them. If the name of one is taken, it hides the other relation. */
@@ -174,17 +207,18 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
     }
 
     public Catalog withTableLocks(List<TableLock> newLocks) {
-        return new Catalog(version, nextId, relations, lineage, users, newLocks, featureVersion);
+        return new Catalog(version, nextId, relations, lineage, users, newLocks, featureVersion, skippedIds);
     }
 
     public Catalog withUsers(List<User> newUsers) {
-        return new Catalog(version, nextId, relations, lineage, newUsers, tableLocks, featureVersion);
+        return new Catalog(version, nextId, relations, lineage, newUsers, tableLocks, featureVersion, skippedIds);
     }
 
     /** Returns this version with only the definitions {@code ids}, whose references may then be unresolved. */
     public Catalog retainRelations(Collection<Integer> ids) {
         return EMPTY.update(version, nextId, listDefinitions(ids), List.of(), users, tableLocks)
-                .withFeatureVersion(featureVersion);
+                .withFeatureVersion(featureVersion)
+                .withSkippedIds(skippedIds);
     }
 
     /** Returns the version in which {@code changed} are created or replaced, and {@code removedIds} dropped. */
@@ -208,7 +242,8 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
                 changedIds.isEmpty() ? lineage : new Lineage(new Object(), lineage.token(), changedIds),
                 newUsers.equals(users) ? users : newUsers,
                 newTableLocks,
-                featureVersion);
+                featureVersion,
+                skippedIds);
     }
 
     /**

@@ -1,6 +1,7 @@
 package io.lockstep.sql.catalog;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -31,6 +32,7 @@ public record CatalogDelta(Catalog.Contents changed, List<Integer> removedIds, b
                         removedIds,
                         keepsUsers ? base.users() : changed.users(),
                         changed.tableLocks())
-                .withFeatureVersion(changed.featureVersion());
+                .withFeatureVersion(changed.featureVersion())
+                .withSkippedIds(Objects.requireNonNullElse(changed.skippedIds(), List.of()));
     }
 }

@@ -2,6 +2,7 @@ package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.cluster.ControllerMessage;
@@ -9,11 +10,16 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.shard.change.StorageKeys;
 import io.lockstep.simulation.SimulatedNetwork;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.FeatureVersion;
+import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.StateStore;
+import io.lockstep.storage.StateStoreFactory;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -38,6 +44,28 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
         runForSeconds(90);
 
         assertThat(session.query("SELECT count(*), sum(amount) FROM orders")).isEqualTo("5,100");
+    }
+
+    @Test
+    void rowsWhoseCatalogNoSurvivorHasStayOnDisk() throws IOException {
+        ScriptedSession session = loseTruncateWithoutSchemaFiles();
+        session.execute("CREATE TABLE lines (id int PRIMARY KEY)", "INSERT INTO lines VALUES (1)");
+        session.execute("DROP TABLE orders, lines");
+        runForSeconds(130);
+        simulation.node(DATA_NODE_ID).kill();
+        cluster.setLostNodeIds(List.of());
+        cluster.startNodesAndWait();
+        runForSeconds(130);
+
+        assertThat(killAndCountStoredRows()).isEqualTo(5);
+    }
+
+    @Test
+    void rowsWhoseCatalogNoSurvivorHasAreRead() throws IOException {
+        String result = loseTruncateWithoutSchemaFiles().query("SELECT count(*), sum(amount) FROM orders");
+
+        knownBug.expectFailure("but was: \"1,10\"");
+        assertThat(result).isEqualTo("5,100");
     }
 
     @Test
@@ -331,6 +359,29 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
         runForSeconds(5);
 
         assertThat(countChecks(forceRecovery())).isEqualTo(expectedCheckCount);
+    }
+
+    /** The release of feature version 1 stores no schema files. */
+    private ScriptedSession loseTruncateWithoutSchemaFiles() throws IOException {
+        startWithStaleController()
+                .execute("TRUNCATE orders", "INSERT INTO orders (amount) SELECT 20 FROM generate_series(1, 5)");
+        moveSchemaFiles("", ".saved");
+        return forceRecovery();
+    }
+
+    private int killAndCountStoredRows() {
+        simulation.node(DATA_NODE_ID).kill();
+        StateStoreFactory stores = simulation.node(DATA_NODE_ID).stateStores();
+        List<byte[]> keys = new ArrayList<>();
+        for (String name : Iterables.filter(stores.listNames(), storeName -> storeName.contains("shards-"))) {
+            try (StateStore store = stores.open(name)) {
+                for (int shardId = 0; shardId < cluster.shardCount(); shardId++) {
+                    byte[] prefix = StorageKeys.forRows(shardId);
+                    store.scan(prefix, KeyCodec.prefixEnd(prefix), /* reverse= */ false, (key, _) -> keys.add(key));
+                }
+            }
+        }
+        return keys.size();
     }
 
     private void moveSchemaFiles(String sourceSuffix, String targetSuffix) throws IOException {
