@@ -2,6 +2,7 @@ package io.lockstep.testing.format;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.analyzer.CatalogRebinder;
