@@ -14,12 +14,18 @@ compile_files() {
   javac -proc:none -cp "$(cat testing/target/classpath.txt)" -d "${1%%/src/*}/target/classes" "$@"
 }
 
-has_unchanged_file() {
-  local file
-  for file; do
-    cmp -s "$file" "$file.original" && return 0
-  done
-  return 1
+# Runs the sed scripts in $1, which " ;; " separates, on the other arguments. Fails if one of them changes nothing.
+apply_edits() {
+  local edits=${1// ;; /$'\n'} edit checksums
+  shift
+  while read -r edit; do
+    checksums=$(cksum "$@")
+    sed -i "$edit" "$@" || return 1
+    if [[ $(cksum "$@") == "$checksums" ]]; then
+      echo "the edit $edit changes nothing in $*" >&2
+      return 1
+    fi
+  done <<<"$edits"
 }
 
 run_test() {
@@ -37,8 +43,15 @@ exit_status=0
 while IFS='|' read -r description test expected path_pattern script; do
   [[ $description != \#* && $description =~ ${1:-.} ]] || continue
   mapfile -t source_files < <(find . -path "./$path_pattern")
-  sed -i.original "$script" "${source_files[@]}"
-  if has_unchanged_file "${source_files[@]}" || ! compile_files "${source_files[@]}"; then
+  if ((${#source_files[@]} == 0)); then
+    echo "OUTDATED  $description: no file matches $path_pattern"
+    exit_status=1
+    continue
+  fi
+  for source_file in "${source_files[@]}"; do
+    cp "$source_file" "$source_file.original"
+  done
+  if ! apply_edits "$script" "${source_files[@]}" || ! compile_files "${source_files[@]}"; then
     echo "OUTDATED  $description: the sed script no longer fits $path_pattern"
     exit_status=1
   elif [[ -n ${COMPILE_ONLY:-} ]]; then

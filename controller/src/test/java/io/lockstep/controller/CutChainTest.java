@@ -84,6 +84,22 @@ class CutChainTest {
     }
 
     @Test
+    void freshCutDoesNotReuseAnEarlierRound() {
+        ControllerCluster cluster = new ControllerCluster(3, 3);
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+        cluster.awaitValue(startFreshCut(cluster));
+        cluster.simulation
+                .network()
+                .setInterceptor((_, _, message) -> message instanceof FeedMessage.GroupReport ? null : message);
+        long[] indexes = IntStream.range(0, 12).mapToLong(cluster::write).toArray();
+
+        long number = cluster.awaitValue(startFreshCut(cluster));
+
+        assertThat(cluster.awaitValue(startFetch(cluster, number)).getFirst().indexes())
+                .isEqualTo(indexes);
+    }
+
+    @Test
     void deadShardStopsFreshCutsButNotOtherShards() {
         ClusterSettings settings = new ClusterSettings(2, 1, 1, 0, 1, 1, 300);
         ControllerCluster cluster =

@@ -184,6 +184,31 @@ class RaftHostTest {
         cluster.commitEntries(0, 1);
     }
 
+    /** Only one log is empty here, so the rule for a majority of missing logs does not apply. */
+    @Test
+    void rejoiningNodeDoesNotConfirmTheObsoleteMembershipOfTwoOldDisks() {
+        RaftCluster cluster = RaftCluster.startCluster(3, 1);
+        List<SimulatedNode.StorageImage> oldImages = List.of(
+                cluster.simulation.node(0).captureStorage(),
+                cluster.simulation.node(1).captureStorage());
+        List<Integer> target = List.of(0, 3, 4);
+        List.of(3, 4).forEach(cluster::startNode);
+        cluster.changeVoters(0, target);
+
+        cluster.crashAllNodes();
+        cluster.knownVoters.set(0, List.of(0, 1, 2));
+        for (int nodeId = 0; nodeId < oldImages.size(); nodeId++) {
+            cluster.simulation.node(nodeId).restoreStorage(oldImages.get(nodeId));
+            cluster.startNode(nodeId);
+        }
+        cluster.knownVoters.set(0, target);
+        cluster.restartWithEmptyDisk(2);
+        cluster.simulation.runFor(RaftCluster.TIMEOUT);
+        assertThat(cluster.findLeader(0)).isEmpty();
+        List.of(3, 4).forEach(cluster::startNode);
+        cluster.commitEntries(0, 1);
+    }
+
     @Test
     void recoveringReplicaServesEntriesThatAreProvenCommitted() {
         RaftCluster cluster = RaftCluster.startCluster(3, 1);
