@@ -15,4 +15,5 @@ first cut only after a check, which runs at once so that builds are no slower.
 
 **Cost.** A rebuild, an upgrade or a change of the partition count needs room for both generations. Before, some succeeded after an outage.
 
-**Test.** `ViewDataLimitSimulationTest`.
+**Test.** `ViewDataLimitSimulationTest`. Its three refusals fail without the fix. Its repairs guard against the opposite mistake, a view that never yields.
+The repair after a projector's death at first missed that, because a new projector replayed the young dataflow. A second case now lets its start cut expire.

@@ -37,6 +37,7 @@ when a build was planned missed a statement that arrived right after a failover.
 An independent model tester of the operator's tools found a regression: a catalog of the previous release that exceeded the limit refused every change feed,
 even of a table with one column. Feeds may now always use an eighth of the limit, which is far below what ended a node. Such a catalog still refuses DDL
 that enlarges a plan, as the upgrade steps say. The test is `smallChangeFeedOpensBesideRestoredPlansAboveTheLimit`.
+Its first form passed without the fix: the catalog exceeded only the limit on bytes, to which the feed of a plain table adds nothing.
 
 ## Repeated rebuilds
 

@@ -184,6 +184,9 @@ class LargeCatalogTest {
     @Test
     void smallChangeFeedOpensBesideRestoredPlansAboveTheLimit() {
         View large = createLargeView();
+        // The large plans exceed only the limit on bytes, so the feed's plan needs a constant.
+        View small = cluster.createView(
+                "small", new Plan.Project(Plans.scanTable(table), List.of(new Expression.Literal("x", SqlType.TEXT))));
         // A restore is exempt from the limit, like the catalog of an earlier release.
         List<CatalogChange> changes = new ArrayList<>(List.of(new CatalogChange.Restore(Catalog.EMPTY)));
         for (int index = 0; index < 8; index++) {
@@ -192,6 +195,7 @@ class LargeCatalogTest {
         cluster.awaitValue(cluster.startChange(new CatalogChange.Batch(changes)));
 
         cluster.awaitValue(cluster.<Long>startCall(0, client -> client.openChangeFeed(1, table.id(), -1)));
+        cluster.awaitValue(cluster.<Long>startCall(0, client -> client.openChangeFeed(3, small.id(), -1)));
         SqlError error =
                 cluster.awaitError(cluster.<Long>startCall(0, client -> client.openChangeFeed(2, large.id(), -1)));
         assertThat(error.message()).contains("the plans of all");

@@ -60,14 +60,22 @@ class ViewDataLimitSimulationTest extends ScriptedSimulationBase {
         assertThat(session.query(READ)).isEqualTo("21");
     }
 
-    @Test
-    void repairReplacesAViewWhoseProjectorIsDown() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairReplacesAViewWhoseProjectorIsDown(boolean hasStartCutExpired) {
         startCluster(
                 4,
                 new ClusterSettings(3, 3, 1, 0, 1, 1, 300),
                 id -> id < 3 ? List.of(Role.CONTROLLER, Role.SHARD, Role.VIEW, Role.GATEWAY) : List.of(Role.PROJECTOR));
         session = openSession(0);
         createView();
+        if (hasStartCutExpired) {
+            // Otherwise a new projector replica replays the dataflow, and no second generation is needed.
+            for (int index = 0; index < 3; index++) {
+                session.execute("UPDATE documents SET size = size + 1 WHERE id = 2");
+                runForSeconds(60);
+            }
+        }
         cluster.addEmptyNode(4);
         cluster.startNodesAndWait();
         simulation.node(3).kill();
