@@ -193,10 +193,20 @@ public final class PreparedWrite implements ShardCall.Replanner {
         Table newTable = catalog.getTable(table.id());
         if (newTable.storageId() != table.storageId()
                 || Collections.indexOfSubList(newTable.columns(), table.columns()) != 0
-                || changesParentKeys(catalog, newTable, plan) != hasDependentRows) {
+                || changesParentKeys(catalog, newTable, plan) != hasDependentRows
+                || (plan instanceof WritePlan.Delete && !listCascades(newPlan).equals(listCascades(shardPlan)))) {
             throw createSchemaChangeError();
         }
         return newPlan;
+    }
+
+    /** Lists the cascading foreign keys of the tables that a deletion can reach, each with the id of its child table. */
+    private static Set<Map.Entry<Integer, ForeignKey>> listCascades(ShardPlan deletion) {
+        return deletion.decodeTables().stream()
+                .flatMap(child -> child.foreignKeys().stream()
+                        .filter(ForeignKey::cascadesDelete)
+                        .map(key -> Map.entry(child.id(), key)))
+                .collect(Collectors.toSet());
     }
 
     /** A new unique index could make an ON CONFLICT without a target skip a row. */

@@ -63,6 +63,27 @@ class PerKeyCommitSimulationTest extends ScriptedSimulationBase {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE items ADD FOREIGN KEY (k, i) REFERENCES carts ON DELETE CASCADE | ERROR 08007 | 1
+            ALTER TABLE items ADD FOREIGN KEY (k, i) REFERENCES notes ON DELETE CASCADE | ERROR 08007 | 1
+            ALTER TABLE notes ADD note text                                             | ''          | 2
+            """)
+    void deletionRunsAgainOnlyWithTheSameCascades(String ddl, String expectedResult, String expectedCart) {
+        writer.execute(
+                "CREATE TABLE carts (k int, i int, PRIMARY KEY (k, i))",
+                "CREATE TABLE notes (k int, i int, PRIMARY KEY (k, i), FOREIGN KEY (k, i) REFERENCES carts ON DELETE CASCADE)",
+                "CREATE TABLE items (k int PRIMARY KEY, i int)",
+                "INSERT INTO carts VALUES (%1$d, 1), (%1$d, 2)".formatted(delayedKey),
+                "INSERT INTO notes VALUES (%1$d, 1), (%1$d, 2)".formatted(delayedKey),
+                "INSERT INTO items VALUES (%d, 1)".formatted(delayedKey));
+        runBlockUntilFirstCommit("DELETE FROM carts WHERE k = $k AND i = 1; UPDATE items SET i = 2 WHERE k = $k");
+        other.execute(ddl);
+
+        assertThat(writer.awaitResult()).isEqualTo(expectedResult);
+        assertThat(other.execute("SELECT i FROM items WHERE k = " + delayedKey)).isEqualTo(expectedCart);
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             ALTER TABLE lines ALTER n SET DEFAULT nextval('numbers') | ERROR 08007
             ALTER TABLE lines RENAME i TO j                          | ERROR 42703
