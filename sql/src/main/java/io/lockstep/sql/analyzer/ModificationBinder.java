@@ -156,7 +156,8 @@ final class ModificationBinder {
                 hoister.hoistAll(residual),
                 hoister);
         Command.Write write = createRepeatedWrite(plan, keys, hoister);
-        return hasTableSubquery(hoister)
+        // The shard does not repeat a subquery that lists the values, unlike a filter on the table itself.
+        return hasTableSubquery(hoister) || (filter.valueArray() != null && LockKeyPlanner.countTableScans(keys) > 0)
                 ? addLockKeys(
                         write, filter, keys, Plans.getColumnReferences(keys).getFirst())
                 : write;

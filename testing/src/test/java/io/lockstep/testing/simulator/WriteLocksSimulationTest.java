@@ -219,6 +219,25 @@ class WriteLocksSimulationTest extends ScriptedSimulationBase {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE orders SET total = 2 WHERE k IN (SELECT k FROM orders WHERE total = 0 ORDER BY k LIMIT 1)",
+                "UPDATE orders SET total = 2 WHERE k = ANY (ARRAY(SELECT min(k) FROM orders WHERE total = 0))",
+                "DELETE FROM orders WHERE k IN (SELECT min(k) FROM orders WHERE total = 0 AND now() <= clock_timestamp())",
+                PER_KEY + "; DELETE FROM orders WHERE k IN (SELECT k FROM orders WHERE total = 0)",
+                PER_KEY + "; DELETE FROM orders WHERE k IN (-1, (SELECT min(k) FROM orders WHERE total = 0))"
+            })
+    void subqueryThatListsTheValuesReadsUnderTheirLocks(String write) {
+        other.execute("INSERT INTO orders VALUES (8, 1, 0)", "BEGIN", "UPDATE orders SET total = 1 WHERE k = 7");
+        writer.sendQuery(write + " RETURNING k");
+        runForSeconds(1);
+        other.execute("COMMIT");
+
+        assertThat(writer.awaitResult()).isEqualTo("8");
+        assertThat(other.execute("SELECT total FROM orders WHERE k = 7")).isEqualTo("1");
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {100, 1000})
     void writeOfManyValuesReadsUnderTheirLocks(int valueCount) {
         writer.execute(PER_KEY, "INSERT INTO orders SELECT 7 + g, 1 FROM generate_series(2, " + valueCount + ") g");
