@@ -80,8 +80,24 @@ public final class SchemaChanges {
         return hasUnpublishedChanges() && !followsRowChanges;
     }
 
+    /**
+     * Returns whether sessions may use the unpublished changes before every shard enforces them. If a table's name gets other rows,
+     * one shard could then show the new ones while another still accepts writes to the old ones.
+     */
+    boolean canPublishPermanently() {
+        return !needsRowChecks() && !(hasUnpublishedChanges() && replacesTable());
+    }
+
+    private boolean replacesTable() {
+        Catalog before = getBaseCatalog();
+        return getLocalCatalog().listChangedTables(before).stream().anyMatch(table -> {
+            Table original = before.findTable(table.name());
+            return original != null && original.storageId() != table.storageId();
+        });
+    }
+
     /** Returns whether the unpublished changes add constraints that existing rows may violate. */
-    boolean needsRowChecks() {
+    private boolean needsRowChecks() {
         return !listValidations().isEmpty();
     }
 

@@ -119,7 +119,7 @@ public final class SchemaTransaction implements SchemaParticipant {
         if (coordinator.isInBlock()) {
             return LoopFuture.DONE;
         }
-        return Futures.call(() -> isWholeTransaction && !pending.needsRowChecks()
+        return Futures.call(() -> isWholeTransaction && pending.canPublishPermanently()
                         ? pending.publishPermanently(List.of())
                         : coordinator.rows().flush().thenCompose(_ -> pending.publishProvisionally()))
                 .whenComplete((_, _) -> changes = null)
@@ -198,7 +198,7 @@ public final class SchemaTransaction implements SchemaParticipant {
         }
         checkCommit(catalog, changesRelations);
         RowParticipant rows = session.coordinator().rows();
-        if (!provisionalChanges.isActive() && !rows.isActive() && !pending.needsRowChecks()) {
+        if (!provisionalChanges.isActive() && !rows.isActive() && pending.canPublishPermanently()) {
             return changesRelations ? pending.publishPermanently(userChanges.listChanges()) : publishUserChanges();
         }
         boolean precedesRows = !provisionalChanges.isActive() && pending.precedesRowChanges();

@@ -2,6 +2,7 @@ package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.shard.ShardMessage;
 import java.time.Duration;
@@ -76,6 +77,41 @@ class CutLinkSimulationTest extends ScriptedSimulationBase {
 
         assertThat(incrementTotal(session)).isEqualTo(5);
         assertThat(relayedMessages).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP TABLE items | CREATE TABLE items (k int PRIMARY KEY)",
+                "TRUNCATE items",
+                "BEGIN; TRUNCATE items; COMMIT",
+                "BEGIN; DROP TABLE items; CREATE TABLE items (k int PRIMARY KEY); COMMIT",
+                "BEGIN; ALTER TABLE items RENAME TO old_items; ALTER TABLE new_items RENAME TO items; COMMIT"
+            })
+    void writeThatFollowsAReadOfAReplacedTableSurvives(String sqlOfEachSession) {
+        List<ScriptedSession> administrators = new ArrayList<>();
+        ScriptedSession reader = openSession(gatewayId);
+        ScriptedSession writer = openSession(leaderId);
+        int otherKey = reader.findKeyOfShard(
+                reader.queryInt("SELECT min(shard_id) FROM lockstep.shards WHERE leader_node_id <> " + leaderId));
+        reader.execute("CREATE TABLE new_items (k int PRIMARY KEY)", "INSERT INTO items VALUES (" + otherKey + ")");
+        simulation.network().partition(List.of(leaderId), List.of(0, 1, 2));
+        for (String sql : Splitter.on('|').split(sqlOfEachSession)) {
+            administrators.add(openSession(gatewayId));
+            administrators.getLast().sendQuery(sql);
+            simulation.runFor(Duration.ofMillis(200));
+        }
+        simulation.schedule(Duration.ofSeconds(1).toNanos(), simulation.network()::heal);
+
+        assertThat(reader.query("SELECT k FROM items WHERE k = " + otherKey)).isEmpty();
+        writer.execute("INSERT INTO items VALUES (" + key + ")");
+
+        assertThat(administrators).map(ScriptedSession::awaitResult).containsOnly("");
+        String storedKey = writer.execute("SELECT k FROM items WHERE k = " + key);
+        if (administrators.size() > 1) {
+            knownBug.expectFailure("but was: \"\"");
+        }
+        assertThat(storedKey).isEqualTo(Integer.toString(key));
     }
 
     @Test

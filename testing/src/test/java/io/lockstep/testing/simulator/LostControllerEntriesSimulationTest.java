@@ -253,8 +253,8 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void survivorThatGotRowsButNoMetadataReadsThem(int featureVersion) {
+    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+    void survivorThatGotRowsButNoMetadataReadsThem(int featureVersion, boolean dropsTable) {
         startWithOneControllerNode(featureVersion);
         ScriptedSession session = openSession(0);
         session.execute("CREATE TABLE orders (id int PRIMARY KEY)", "INSERT INTO orders VALUES (1)");
@@ -264,13 +264,17 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
                 .setInterceptor((sender, destination, message) ->
                         isFeedBlocked(sender, destination, /* allowsPeers= */ featureVersion == 1) ? null : message);
         runForSeconds(10);
-        // It takes effect, but times out if that node leads a shard.
-        session.query("TRUNCATE orders");
+        // DDL times out if that node leads a shard. That undoes only a TRUNCATE.
+        if (dropsTable) {
+            session.query("DROP TABLE orders");
+            session.query("CREATE TABLE orders (id int PRIMARY KEY)");
+        }
+        boolean isEmptied = dropsTable || session.query("TRUNCATE orders").isEmpty();
         session.execute("INSERT INTO orders VALUES (2)");
         runForSeconds(5);
-        int id = forceRecovery().queryInt("SELECT id FROM orders");
+        String ids = forceRecovery().execute("SELECT id FROM orders ORDER BY id");
 
-        assertThat(id).isEqualTo(2);
+        assertThat(ids).isEqualTo(isEmptied ? "2" : "1;2");
     }
 
     /** Without the catalog, the survivor must lack the rows too, whether it leads their shard or follows. */
