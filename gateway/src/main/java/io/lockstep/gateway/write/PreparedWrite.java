@@ -218,7 +218,8 @@ public final class PreparedWrite implements ShardCall.Replanner {
         }
         List<Expression> expressions = new ArrayList<>();
         var _ = plan.mapExpressions(expression -> {
-            expressions.add(Expressions.removeCalls(expression, "now()"));
+            expressions.add(Expressions.removeCalls(
+                    expression, Set.of("now()", "current_timestamp()", "transaction_timestamp()")));
             return expression;
         });
         return expressions.stream().allMatch(Expressions::isDeterministic);

@@ -10,6 +10,7 @@ import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Builds the condition that a shard evaluates on a locked row, which the gateway may have read without a lock. What the
@@ -91,6 +92,6 @@ final class RowRecheck {
 
     /** Reading the clock again is harmless, unlike repeating a side effect or drawing another random number. */
     private static boolean isRepeatable(Expression conjunct) {
-        return !Expressions.isVolatile(Expressions.removeCalls(conjunct, "clock_timestamp()"));
+        return !Expressions.isVolatile(Expressions.removeCalls(conjunct, Set.of("clock_timestamp()")));
     }
 }

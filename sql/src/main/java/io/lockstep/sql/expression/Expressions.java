@@ -226,11 +226,11 @@ public final class Expressions {
                         : isVolatileNode(node));
     }
 
-    /** Replaces the calls of the function with {@code signature} by nulls, so that a test of the result ignores them. */
-    public static Expression removeCalls(Expression expression, String signature) {
+    /** Replaces the calls of the functions with {@code signatures} by nulls, so that a test of the result ignores them. */
+    public static Expression removeCalls(Expression expression, Set<String> signatures) {
         return rewrite(
                 expression,
-                node -> node instanceof Expression.Call call && call.function().equals(signature)
+                node -> node instanceof Expression.Call call && signatures.contains(call.function())
                         ? new Expression.Literal(null, call.type())
                         : node);
     }

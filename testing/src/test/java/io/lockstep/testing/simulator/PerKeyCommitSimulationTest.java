@@ -37,6 +37,8 @@ class PerKeyCommitSimulationTest extends ScriptedSimulationBase {
             INSERT INTO lines VALUES ($k, 2)          | ALTER TABLE lines ADD note text     | 1;1
             INSERT INTO lines VALUES ($k, 2), ($k, 3) | ALTER TABLE lines ADD note text     | 1;1;1
             UPDATE lines SET n = n + 1 WHERE k = $k   | CREATE UNIQUE INDEX ON lines (k, n) | 2
+            INSERT INTO lines VALUES ($k, 2, 3, CURRENT_TIMESTAMP)           | ALTER TABLE lines ADD note text | 1;3
+            UPDATE lines SET added_at = transaction_timestamp() WHERE k = $k | ALTER TABLE lines ADD note text | 1
             """)
     void blockCommitsItsRemainingValue(String statement, String ddl, String expectedRows) {
         runBlockUntilFirstCommit(statement);
