@@ -113,6 +113,9 @@ public interface ReplicatedGroup {
      */
     boolean transferLeadership(int nodeId);
 
+    /** Like {@link #transferLeadership}, but the state machine cannot postpone it. */
+    boolean forceLeadershipTransfer(int nodeId);
+
     /** Asks the leader to repeat the entries that {@link StateMachine#canAppend} has refused, if there are any. */
     void requestRefusedEntries();
 

@@ -37,7 +37,7 @@ public interface StateMachine {
 
     /**
      * Returns false to postpone a planned change of leader. It is asked before and after {@link #prepareLeadershipTransfer},
-     * unless the node is stopping.
+     * unless the node is stopping or the transfer is forced.
      */
     default boolean allowsLeadershipTransfer() {
         return true;

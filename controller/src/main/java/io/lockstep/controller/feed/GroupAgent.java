@@ -12,6 +12,7 @@ import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.replication.ReplicationHost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ final class GroupAgent {
 
     /** As long as DDL waits for a node to store the catalog. */
     private static final int CATALOG_TIMEOUT_PASSES = 10;
+
+    /** Open transactions survive a short stall of the disk, but are aborted before the held writes time out. */
+    private static final int CATALOG_ABORT_PASSES = 3 * CATALOG_TIMEOUT_PASSES;
 
     private final TransferPacer transferPacer = new TransferPacer();
     private final int nodeId;
@@ -48,12 +52,16 @@ final class GroupAgent {
         ClusterMetadata metadata = view.metadata();
         if (!view.isConnected()) {
             if (isExcluded(metadata) && downPassCount++ % HANDOVER_INTERVAL_PASSES == 0) {
-                handOverShards(metadata);
+                handOverShards(metadata, ReplicatedGroup::forceLeadershipTransfer);
             }
             return;
         }
         if (hasCatalogWaitTimedOut()) {
-            handOverShards(metadata);
+            handOverShards(
+                    metadata,
+                    catalogWaitPassCount > CATALOG_ABORT_PASSES
+                            ? ReplicatedGroup::forceLeadershipTransfer
+                            : ReplicatedGroup::transferLeadership);
         }
         int maxTransferCount = transferPacer.startPass(view.latestCut(), metadata.isResponsive(nodeId));
         int transferCount = 0;
@@ -96,14 +104,14 @@ final class GroupAgent {
     }
 
     /** A node that is down only to the controller keeps its quorums, but no cut would cover its commits. */
-    private void handOverShards(ClusterMetadata metadata) {
+    private void handOverShards(ClusterMetadata metadata, BiPredicate<ReplicatedGroup, Integer> transfer) {
         for (GroupPlacement placement : metadata.shards()) {
             ReplicatedGroup group = findLedGroup(placement.groupId());
             if (group == null) {
                 continue;
             }
             for (int voterId : group.membership().voters()) {
-                if (voterId != nodeId && canLead(metadata.nodes().get(voterId)) && group.transferLeadership(voterId)) {
+                if (voterId != nodeId && canLead(metadata.nodes().get(voterId)) && transfer.test(group, voterId)) {
                     break;
                 }
             }

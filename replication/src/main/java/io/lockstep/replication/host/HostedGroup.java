@@ -310,11 +310,20 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
 
     @Override
     public boolean transferLeadership(int nodeId) {
+        return transferToHealthyVoter(nodeId, this::isTransferAllowed);
+    }
+
+    @Override
+    public boolean forceLeadershipTransfer(int nodeId) {
+        return transferToHealthyVoter(nodeId, () -> true);
+    }
+
+    private boolean transferToHealthyVoter(int nodeId, BooleanSupplier isAllowed) {
         Leader leader = replica.leader();
         return leader != null
                 && leader.canTransferTo(nodeId)
                 && !leader.hasWorseDisk(nodeId)
-                && tryStartTransfer(nodeId, this::isTransferAllowed);
+                && tryStartTransfer(nodeId, isAllowed);
     }
 
     private boolean tryStartTransfer(int nodeId, BooleanSupplier isAllowed) {

@@ -114,10 +114,14 @@ class CutLinkSimulationTest extends ScriptedSimulationBase {
         assertThat(storedKey).isEqualTo(Integer.toString(key));
     }
 
-    @Test
-    void viewsAdvanceWhileTheShardLeaderHasNoLinkToTheController() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void viewsAdvanceWhileTheShardLeaderHasNoLinkToTheController(boolean hasOpenTransaction) {
         ScriptedSession session = openSession(gatewayId);
         session.execute("CREATE MATERIALIZED VIEW totals AS SELECT k, total FROM items");
+        if (hasOpenTransaction) {
+            openIdleTransaction();
+        }
         simulation.network().partition(List.of(leaderId), List.of(0, 1, 2));
         runForSeconds(15);
         session.execute("INSERT INTO items VALUES (" + key + ", 7)");
@@ -139,8 +143,12 @@ class CutLinkSimulationTest extends ScriptedSimulationBase {
         assertThat(session.query("SELECT total FROM totals WHERE k = " + key)).isEqualTo("7");
     }
 
-    @Test
-    void leaderThatCannotStoreTheSchemaHandsOverItsShards() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderThatCannotStoreTheSchemaHandsOverItsShards(boolean hasOpenTransaction) {
+        if (hasOpenTransaction) {
+            openIdleTransaction();
+        }
         ScriptedSession session = openSession(gatewayId);
         session.execute("INSERT INTO items VALUES (" + key + ")");
         simulation.node(leaderId).disk().setUnwritablePaths(List.of("cluster/schema", "cluster/schema-changes"));
@@ -152,6 +160,11 @@ class CutLinkSimulationTest extends ScriptedSimulationBase {
             assertThat(session.queryInt("SELECT leader_node_id FROM lockstep.shards WHERE shard_id = 0"))
                     .isNotEqualTo(leaderId);
         }
+    }
+
+    private void openIdleTransaction() {
+        openSession(gatewayId)
+                .execute("CREATE TABLE notes (k int PRIMARY KEY)", "BEGIN", "INSERT INTO notes VALUES (" + key + ")");
     }
 
     private int incrementTotal(ScriptedSession session) {
