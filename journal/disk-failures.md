@@ -33,7 +33,7 @@ with empty memtables and no snapshot, so that nothing changes for its callers. T
 Reads pause during the reopening. Turning off `paranoid_checks` was rejected, because RocksDB would then ignore corruption too.
 
 **Still open.** With unflushed batches, as during a snapshot import or with rows of over 256 KiB, the node still exits, although only once there is space
-to start again. Keeping copies of those batches would double the memory of the memtables.
+to start again. Keeping copies of those batches would double the memory of the memtables. The Java binding of RocksDB 11.8 has no call that resumes after an error.
 
 **Tests.** `RocksStateStoreTest.ingestionOutlastsAFailedWriteOfACompaction` and `failedWriteNeverDiscardsAnUnflushedBatch`.
 `ExhaustedDiskTest.flushOutlastsAFailedWrite` is expected to fail.

@@ -38,8 +38,9 @@ that request until the reports have stopped for 1 s, and refuses it for good onc
 Running every resent request off the loop was rejected by reasoning: it would hold a compute thread for good, and nothing watches those.
 
 A node with one event loop cannot report, because the loops own the sockets. Feature version 1 has no such message, and reports can be lost. In those cases,
-and for a view, whose projector replicas evaluate a row at the same time, several nodes still end once. They have no expected failure: no known input blocks a loop, and
-in the simulator a node that cannot report is a paused one, whose requests must be resent.
+and for a view, whose projector replicas evaluate a row at the same time, several nodes still end once. The expected failures are
+`SingleLoopWatchdogTest` and `BlockedLoopSimulationTest.nextLeaderHoldsTheRequestUnderFeatureVersion1`. The view has none: no known row blocks a loop,
+and a simulated task takes no time, so a test could only pause both projectors itself.
 
 ## Tests
 

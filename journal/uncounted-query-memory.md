@@ -18,4 +18,5 @@ no room for the needed ones. It is now checked when a page arrives, too.
 
 **Test.** `ConcurrentQueryMemoryIT` and `ViewPrefetchSimulationTest`.
 
-**What remains.** The [reserve](memory-reserve.md) is still not strict, by design. No load is known that ends a node, so there is no expected failure.
+**What remains.** The [reserve](memory-reserve.md) is still not strict, by design. No load is known that ends a node, so the expected failure,
+`ReserveLimitTest`, shows only the cause: the reserve grants more than its hard limit.

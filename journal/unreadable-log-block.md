@@ -11,4 +11,6 @@ after the forced recovery. That is worse than a node that does not start, so the
 **Still open.** A start cannot tell a lasting error from a temporary one. It fails and changes nothing; for a lasting error the operator
 starts the node with an empty directory. The message now names the segment and that remedy.
 
+Setting the segment aside would keep its bytes, but a forced recovery would then have to merge it with what the peers had refilled. That was not built.
+
 **Test.** `WriteAheadLogTest.temporaryReadErrorLeavesTheLogIntact`. `DegradedNodeSimulationTest.nodeStartsWithAnUnreadableBlockInItsLog` is expected to fail.

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.runtime.Address;
+import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.runtime.work.LongTask;
 import io.lockstep.runtime.work.TaskOwner;
@@ -13,11 +15,14 @@ import io.lockstep.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A request blocks the event loop of a leader. A simulated task takes no time, so the test pauses the loop and acts as its watchdog. */
 class BlockedLoopSimulationTest extends ScriptedSimulationBase {
+    private static final String DESCRIPTION = "the next leader has run the request";
+
     private record BlockingRequest(Address leader, TaskOwner owner) {}
 
     @ParameterizedTest
@@ -29,6 +34,28 @@ class BlockedLoopSimulationTest extends ScriptedSimulationBase {
     })
     void nextLeaderRunsTheRequestOnlyIfItsTaskEnds(String sql, boolean isStuck, String expectedResult) {
         ScriptedSession session = startClusterWithGateway();
+        SimulatedNode leader = sendBlockingRequest(session, sql, isStuck);
+        assertThat(session.hasResponse()).as(DESCRIPTION).isFalse();
+        leader.kill();
+
+        assertThat(session.awaitResult()).isEqualTo(expectedResult);
+        openSession(GATEWAY_ID).execute("DELETE FROM items WHERE k = 1", "CREATE SEQUENCE later_ids");
+    }
+
+    @Test
+    void nextLeaderHoldsTheRequestUnderFeatureVersion1() {
+        createCluster(4, DEFAULT_SETTINGS, id -> id == GATEWAY_ID ? List.of(Role.GATEWAY) : List.of(Role.values()));
+        cluster.setFeatureVersions(new VersionRange(1, 1));
+        cluster.startNodesAndWait();
+        ScriptedSession session = openSession(GATEWAY_ID);
+        sendBlockingRequest(session, "INSERT INTO items VALUES (1)", /* isStuck= */ true);
+
+        knownBug.expectFailure(DESCRIPTION);
+        assertThat(session.hasResponse()).as(DESCRIPTION).isFalse();
+    }
+
+    /** Returns the leader whose loop {@code sql} has blocked for 8 s. */
+    private SimulatedNode sendBlockingRequest(ScriptedSession session, String sql, boolean isStuck) {
         session.execute("CREATE TABLE items (k int PRIMARY KEY)");
         int shardId = session.queryInt("SELECT lockstep.shard_of(1)");
         runForSeconds(10);
@@ -42,13 +69,7 @@ class BlockedLoopSimulationTest extends ScriptedSimulationBase {
                     .taskTracker()
                     .reportLongTask(new LongTask(request.owner(), isStuck && checkCount == 79));
         }
-        assertThat(session.hasResponse())
-                .as("the next leader has run the request")
-                .isFalse();
-        leader.kill();
-
-        assertThat(session.awaitResult()).isEqualTo(expectedResult);
-        openSession(GATEWAY_ID).execute("DELETE FROM items WHERE k = 1", "CREATE SEQUENCE later_ids");
+        return leader;
     }
 
     private BlockingRequest blockLoopAtNextRequest(int shardId) {

@@ -143,6 +143,38 @@ class NodeIdentitySimulationTest {
     }
 
     @Test
+    void emptiedFormerSeedsServeNothingWhileCutOff() {
+        try (var _ = SimulationLogFilter.install()) {
+            List<Integer> seedIds = List.of(0, 1, 2);
+            List<Integer> addedIds = List.of(3, 4, 5);
+            Simulation simulation = new Simulation(Long.getLong("scripted.seed", 1));
+            // The seeds keep the options with which they started the cluster.
+            SimulatedCluster seeds = new SimulatedCluster(simulation, 3, SETTINGS);
+            seeds.startNodesAndWait();
+            SimulatedCluster cluster = new SimulatedCluster(simulation, 6, SETTINGS);
+            addedIds.forEach(cluster::startNode);
+            simulation.runFor(TIMEOUT);
+            for (int nodeId : seedIds) {
+                cluster.executeSql(3, "ALTER SYSTEM SET drain_node = " + nodeId);
+                simulation.runFor(TIMEOUT);
+            }
+            simulation.network().partition(seedIds, addedIds);
+            for (int nodeId : seedIds) {
+                simulation.node(nodeId).crash();
+                simulation.node(nodeId).restoreStorage(SimulatedNode.StorageImage.EMPTY);
+            }
+            simulation.runFor(TIMEOUT);
+            seedIds.forEach(seeds::startNode);
+            simulation.runFor(TIMEOUT);
+
+            boolean isAcknowledged = seeds.executeAndWait(0, "CREATE TABLE orders (id int PRIMARY KEY)").isSuccess();
+
+            knownBug.expectFailure("acknowledged by the former seeds alone");
+            assertThat(isAcknowledged).as("acknowledged by the former seeds alone").isFalse();
+        }
+    }
+
+    @Test
     void diskOfUnreplicatedShardsCatchesUp() {
         runSeeds(seed -> {
             Simulation simulation = new Simulation(seed);

@@ -215,6 +215,19 @@ class ViewEvaluationSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void rowThatFailsInAFilterDoesNotBlockOtherKeys() {
+        session.execute(
+                "CREATE TABLE documents (id int PRIMARY KEY, size int)",
+                "CREATE MATERIALIZED VIEW small_documents AS SELECT id FROM documents WHERE 10 / size > 1",
+                "INSERT INTO documents VALUES (1, 1)",
+                "INSERT INTO documents VALUES (2, 0)");
+        String result = session.query("SELECT id FROM small_documents WHERE id = 1");
+
+        knownBug.expectFailure("ERROR 22012");
+        assertThat(result).isEqualTo("1");
+    }
+
+    @Test
     void acceptedRowDoesNotBlockAView() {
         session.execute(
                 "CREATE TABLE documents (id int PRIMARY KEY, size int)",
