@@ -121,7 +121,7 @@ final class CatalogRecovery {
     }
 
     /** An upgrade or a wider column type binds a check again, which changes its condition and still admits the same rows. */
-    private static Table includeReboundChecks(Table checked, Table current) {
+    static Table includeReboundChecks(Table checked, Table current) {
         List<CheckConstraint> checks = new ArrayList<>(checked.checks());
         current.checks().stream()
                 .filter(check -> check.source() != null

@@ -1,6 +1,7 @@
 package io.lockstep.controller.state;
 
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogUndo;
 import io.lockstep.sql.catalog.Table;
 import java.util.Map;
 import java.util.Set;
@@ -32,11 +33,29 @@ public record StoredSchema(
         Map<Integer, Table> checkedTables = new TreeMap<>();
         for (int tableId : tableIds) {
             Table checked = findCheckedTable(tableId);
-            if (checked != null && next.findTable(tableId) != null && (!isCaughtUp || isPinned(next, tableId))) {
-                checkedTables.put(tableId, checked);
+            Table table = next.findTable(tableId);
+            if (checked != null && table != null && (!isCaughtUp || isPinned(next, tableId))) {
+                checkedTables.put(tableId, removeDroppedConstraints(checked, table));
             }
         }
         return new StoredSchema(next, checkedTables, callCounts);
+    }
+
+    /** The node accepts rows that violate what {@code next} has dropped. An index that is added again has a new id. */
+    private static Table removeDroppedConstraints(Table checked, Table next) {
+        Table common = CatalogUndo.removeAddedConstraints(
+                CatalogRecovery.includeReboundChecks(/* checked= */ next, /* current= */ checked), checked, checked);
+        return new Table(
+                checked.id(),
+                checked.storageId(),
+                checked.revision(),
+                checked.name(),
+                common.columns(),
+                checked.primaryKeyName(),
+                checked.primaryKey(),
+                common.checks(),
+                common.foreignKeys(),
+                checked.localIndexes());
     }
 
     static boolean isPinned(Catalog catalog, int tableId) {

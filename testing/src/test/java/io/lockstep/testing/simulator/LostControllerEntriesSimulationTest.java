@@ -215,6 +215,40 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void constraintsThatWereDroppedWhileTheSurvivorLaggedAndAddedAgainAreRemoved() {
+        startCluster(6, DEFAULT_SETTINGS, id -> id < 3 ? List.of(Role.CONTROLLER) : DATA_ROLES);
+        ScriptedSession session = openSession(5);
+        String addition = "ALTER TABLE orders ADD CONSTRAINT is_positive CHECK (amount > 0), ALTER weight SET NOT NULL,"
+                + " ADD CONSTRAINT has_price FOREIGN KEY (amount) REFERENCES prices";
+        session.execute(
+                "CREATE TABLE prices (amount int PRIMARY KEY)",
+                "CREATE TABLE orders (id int PRIMARY KEY, amount int, weight int CHECK (weight + 1 > 0))",
+                addition);
+        runForSeconds(10);
+        String selectShard = "SELECT min(shard_id) FROM lockstep.shards WHERE leader_node_id ";
+        int laggingKey = session.findKeyOfShard(session.queryInt(selectShard + "= 4"));
+        int key = session.findKeyOfShard(session.queryInt(selectShard + "<> 4"));
+        simulation.network().partition(List.of(DATA_NODE_ID), List.of(4));
+        session.execute(
+                "INSERT INTO orders VALUES (" + laggingKey + ", NULL, 1)",
+                "ALTER TABLE orders DROP CONSTRAINT is_positive, DROP CONSTRAINT has_price, ALTER weight DROP NOT NULL",
+                "ALTER TABLE orders ALTER weight TYPE bigint",
+                "INSERT INTO orders VALUES (" + key + ", -5, NULL)");
+        runForSeconds(1);
+        simulation.node(DATA_NODE_ID).crash();
+        simulation.network().heal();
+        runForSeconds(10);
+        session.execute("DELETE FROM orders WHERE id = " + key, addition);
+        runForSeconds(1);
+        session = forceRecovery(List.of(0, 1, 4, 5));
+
+        assertThat(session.queryInt("SELECT min(amount) FROM orders")).isEqualTo(-5);
+        assertThat(session.query("SELECT conname FROM pg_constraint WHERE contype IN ('c', 'f')"))
+                .isEqualTo("orders_weight_check");
+        assertThat(session.query("INSERT INTO orders VALUES (-1, NULL, NULL)")).isEmpty();
+    }
+
+    @Test
     void constraintWhoseTransactionTheSurvivingShardsMissedIsRemoved() {
         startCluster(5, DEFAULT_SETTINGS, id -> switch (id) {
             case 2 -> List.of(Role.CONTROLLER);
