@@ -10,7 +10,7 @@ constraints that were dropped since, so the recovery took the new ones for check
 
 **Fix.** `StoredSchema.advanceTo` removes each check, foreign key and `NOT NULL` from that definition once a catalog lacks it. A check that was only bound again stays.
 
-**Cost.** If the survivor stopped while a drop was provisional, the recovery removes the constraint even if the drop was rolled back, and logs that.
+**Cost.** If the survivor stopped while a drop was provisional, or has lagged since, the recovery removes the constraint even if the drop was rolled back, and logs that.
 
 **Not reproduced.** By reading, a node that receives neither the drop nor a later catalog until the constraint is back cannot see that it was gone. That would
 matter only if the other replicas were lost after it had fetched the violating rows and before it had fetched their deletion.

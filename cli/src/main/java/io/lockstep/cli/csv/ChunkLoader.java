@@ -2,7 +2,10 @@ package io.lockstep.cli.csv;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import io.lockstep.cli.transfer.Database;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Table;
@@ -44,15 +47,22 @@ final class ChunkLoader {
         this.journal = journal;
     }
 
-    static Iterator<Chunk> splitIntoChunks(Iterator<CsvFile.Row> rows) {
+    static Iterator<Chunk> splitIntoChunks(Iterator<CsvFile.Row> source, Table table, RowConverter converter) {
+        PeekingIterator<CsvFile.Row> rows = Iterators.peekingIterator(source);
+        SelfReferences references = SelfReferences.fromTable(table);
         return IntStream.iterate(0, _ -> rows.hasNext(), index -> index + 1)
-                .mapToObj(index -> readChunk(index, rows))
+                .mapToObj(index -> readChunk(index, rows, references, converter))
                 .iterator();
     }
 
-    private static Chunk readChunk(int index, Iterator<CsvFile.Row> source) {
+    private static Chunk readChunk(
+            int index, PeekingIterator<CsvFile.Row> source, SelfReferences references, RowConverter converter) {
         List<CsvFile.Row> rows = new ArrayList<>();
-        for (long characterCount = 0; characterCount < CHUNK_CHARACTERS && source.hasNext(); ) {
+        for (long characterCount = 0; characterCount < 2 * CHUNK_CHARACTERS && source.hasNext(); ) {
+            if (characterCount >= CHUNK_CHARACTERS
+                    && !references.mayReferenceEachOther(rows.getLast(), requireNonNull(source.peek()), converter)) {
+                break;
+            }
             rows.add(source.next());
             for (String field : rows.getLast().fields()) {
                 characterCount += field == null ? 1 : field.length() + 1;
@@ -138,7 +148,7 @@ final class ChunkLoader {
                         formatPlaceholders(),
                         Database.formatColumns(table, table.primaryKey()));
         try (PreparedStatement insert = database.connection().prepareStatement(sql)) {
-            for (CsvFile.Row row : rows) {
+            for (CsvFile.Row row : SelfReferences.fromTable(table).sortParentsFirst(rows, converter)) {
                 bindValues(insert, row);
                 insert.addBatch();
             }

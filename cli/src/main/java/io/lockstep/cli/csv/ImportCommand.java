@@ -187,7 +187,7 @@ public final class ImportCommand implements Callable<Integer> {
                     target.parseUrl(),
                     // A row may reference one of the previous chunk.
                     SelfReferences.fromTable(mapping.table()).foreignKeys().isEmpty() ? connectionCount : 1,
-                    ChunkLoader.splitIntoChunks(rows.iterator()),
+                    ChunkLoader.splitIntoChunks(rows.iterator(), mapping.table(), converter),
                     (database, chunk) -> {
                         loader.load(database, chunk);
                         progress.advance(chunk.rows().size());

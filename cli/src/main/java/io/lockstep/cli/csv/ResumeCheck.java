@@ -65,7 +65,7 @@ final class ResumeCheck {
 
     private void forEachFinishedRow(Consumer<CsvFile.Row> action) throws IOException {
         try (Stream<CsvFile.Row> rows = file.readDataRows()) {
-            Streams.stream(ChunkLoader.splitIntoChunks(rows.iterator()))
+            Streams.stream(ChunkLoader.splitIntoChunks(rows.iterator(), table, converter))
                     .filter(chunk -> journal.wasFinished(chunk.index()))
                     .forEach(chunk -> chunk.rows().forEach(action));
         }

@@ -37,7 +37,8 @@ class ReserveLimitTest {
             }
         });
         simulation.runFor(Duration.ofMinutes(1));
-        long grantedBytes = pools.stream().mapToLong(MemoryPool::getReservedBytes).sum();
+        long grantedBytes =
+                pools.stream().mapToLong(MemoryPool::getReservedBytes).sum();
 
         knownBug.expectFailure("240L to be less than or equal to");
         assertThat(grantedBytes).isLessThanOrEqualTo(2 * CAPACITY_BYTES);

@@ -3,9 +3,9 @@ package io.lockstep.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.cluster.ControllerMessage;
+import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.runtime.Address;
-import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.rpc.RpcEndpoint;

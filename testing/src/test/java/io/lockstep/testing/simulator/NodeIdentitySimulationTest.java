@@ -167,10 +167,13 @@ class NodeIdentitySimulationTest {
             seedIds.forEach(seeds::startNode);
             simulation.runFor(TIMEOUT);
 
-            boolean isAcknowledged = seeds.executeAndWait(0, "CREATE TABLE orders (id int PRIMARY KEY)").isSuccess();
+            boolean isAcknowledged = seeds.executeAndWait(0, "CREATE TABLE orders (id int PRIMARY KEY)")
+                    .isSuccess();
 
             knownBug.expectFailure("acknowledged by the former seeds alone");
-            assertThat(isAcknowledged).as("acknowledged by the former seeds alone").isFalse();
+            assertThat(isAcknowledged)
+                    .as("acknowledged by the former seeds alone")
+                    .isFalse();
         }
     }
 

@@ -2,6 +2,7 @@ package io.lockstep.testing.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.testing.KnownBug;
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.TestCluster;
 import java.io.IOException;
@@ -13,10 +14,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportIT {
     private static TestCluster cluster;
+
+    @RegisterExtension
+    final KnownBug knownBug = new KnownBug();
 
     @TempDir
     Path directory;
@@ -225,6 +232,51 @@ class ImportIT {
                 directory.resolve("pages.csv"), "site,id,next_site,next_id\n1,1,1,3\n1,2,1,1\n1,3,,\n");
 
         assertThat(runImport("pages", file).output()).contains("Imported 3 rows");
+    }
+
+    @Test
+    void loadsChildrenBeforeTheirParentsInSeveralChunks() throws IOException, SQLException {
+        createCommentTable("comments");
+        String content = IntStream.range(0, 300)
+                .mapToObj(id -> id / 100 + "," + id + "," + (id % 100 == 99 ? "" : id + 1) + "," + "x".repeat(9000))
+                .collect(Collectors.joining("\n", "post,id,parent,body\n", ""));
+        Path file = Files.writeString(directory.resolve("comments.csv"), content);
+
+        assertThat(runImport("comments", file).output()).contains("Imported 300 rows");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void skipExistingLoadsAChildBeforeItsParent(boolean isCycle) throws IOException, SQLException {
+        String table = "comments_" + isCycle;
+        createCommentTable(table);
+        Path file = Files.writeString(
+                directory.resolve(table + ".csv"), "post,id,parent\n1,1,2\n1,2,3\n1,3," + (isCycle ? "1" : ""));
+        String output = Commands.runLockstep(
+                        "import", "--url", cluster.getUrl(0), "--skip-existing", table, file.toString())
+                .output();
+
+        if (isCycle) {
+            knownBug.expectFailure("violates foreign key");
+        }
+        assertThat(output).contains("Imported 3 rows");
+    }
+
+    @Test
+    void loadsAChildWhoseParentIsInALaterChunk() throws IOException, SQLException {
+        createCommentTable("distant_comments");
+        Path file = Files.writeString(
+                directory.resolve("distant.csv"),
+                "post,id,parent,body\n1,1,2,x\n2,1,," + "x".repeat(3 << 20) + "\n1,2,,x\n");
+        String output = runImport("distant_comments", file).output();
+
+        knownBug.expectFailure("violates foreign key");
+        assertThat(output).contains("Imported 3 rows");
+    }
+
+    private static void createCommentTable(String name) throws SQLException {
+        cluster.execute("CREATE TABLE " + name + " (post int, id int, parent int, body text, PRIMARY KEY (post, id),"
+                + " FOREIGN KEY (post, parent) REFERENCES " + name + ")");
     }
 
     private static Commands.Result runImport(String table, Path file) {
