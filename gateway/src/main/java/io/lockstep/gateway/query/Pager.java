@@ -80,7 +80,9 @@ final class Pager {
 
     private LoopFuture<Void> startPage() {
         pageStartNanos = session.lane().loop().nowNanos();
-        return readPage(true);
+        // A local wait ends with another schema check, which frequent DDL would fail on every attempt.
+        return readPage(
+                requireNonNull(nextRequest).isExactCut() || !session.token().reusesFreshCut());
     }
 
     private LoopFuture<Void> readPage(boolean mayWaitLocally) {

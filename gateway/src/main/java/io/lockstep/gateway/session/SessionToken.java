@@ -16,6 +16,8 @@ import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import java.util.BitSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A session's token, and the waits that keep its reads and writes from preceding what it has seen. */
@@ -43,6 +45,15 @@ public final class SessionToken {
     private long lastReadCut = Token.NO_CUT;
     private int lastCommitShardId;
     private long lastCommitIndex;
+
+    private @Nullable Freshness freshness;
+    private boolean reusesFreshness;
+
+    /** The shards for which the token covers every write that was acknowledged before the running statement began. */
+    private static final class Freshness {
+        private final BitSet shardIds = new BitSet();
+        private boolean coversAllShards;
+    }
 
     SessionToken(Session session, Lane lane) {
         this.session = session;
@@ -77,17 +88,42 @@ public final class SessionToken {
         }
     }
 
+    /** Must precede each statement, which may not reuse the fresh cut or the shard positions of an earlier one. */
+    public void resetFreshness() {
+        freshness = null;
+    }
+
+    /**
+     * Runs a further {@code attempt} of a read without the requests for a fresh cut or a shard position that an earlier attempt has
+     * completed. Any schema change during such a round trip would make the plan stale again.
+     */
+    public LoopFuture<Void> runReusingFreshness(Supplier<LoopFuture<Void>> attempt) {
+        reusesFreshness = true;
+        return Futures.call(attempt).whenComplete((_, _) -> reusesFreshness = false);
+    }
+
+    public boolean reusesFreshCut() {
+        return reusesFreshness && freshness != null && freshness.coversAllShards;
+    }
+
     /** Waits until a cut covers the token or, if {@code isLatest}, every write acknowledged to anyone. */
     public LoopFuture<Void> awaitCoverage(boolean isLatest) {
         if (!isLatest) {
             return awaitPositions(NO_SHARD);
         }
+        if (reusesFreshCut()) {
+            // The fresh cut may be from the middle of a transaction whose table locks the new plan no longer sees.
+            token.addCut(cluster.latestCut().number());
+            return awaitPositions(NO_SHARD);
+        }
+        Freshness statementFreshness = getFreshness();
         long timeoutNanos = session.settings().waitTimeoutNanos();
         return session.cancellation()
                 .startOperation(() -> lane.controller().fetchFreshCut(timeoutNanos))
                 .thenAccept(freshCut -> {
                     token.addCut(freshCut);
                     importedCut = Math.max(importedCut, freshCut);
+                    statementFreshness.coversAllShards = true;
                 })
                 .thenCompose(_ -> awaitPositions(NO_SHARD));
     }
@@ -176,7 +212,19 @@ public final class SessionToken {
 
     /** Adds the latest committed position of {@code shardId}. */
     public LoopFuture<Void> readPosition(int shardId) {
-        return session.callShard(() -> lane.shards().readPosition(shardId)).thenAccept(_ -> {});
+        BitSet coveredShardIds = getFreshness().shardIds;
+        if (reusesFreshness && coveredShardIds.get(shardId)) {
+            return LoopFuture.DONE;
+        }
+        return session.callShard(() -> lane.shards().readPosition(shardId))
+                .thenAccept(_ -> coveredShardIds.set(shardId));
+    }
+
+    private Freshness getFreshness() {
+        if (freshness == null) {
+            freshness = new Freshness();
+        }
+        return freshness;
     }
 
     /** Behind a pooler, the client that got the last report of an unchanged token may have been another one. */

@@ -186,10 +186,17 @@ final class CompiledStatement {
 
     /** Returns whether the statement is a query of stored rows that locks and changes nothing. */
     boolean isPlainRead() {
-        return command() instanceof Command.Query select
-                && select.lock() == null
-                && getQuery().readsStoredRows()
-                && !getQuery().hasSideEffects();
+        return command() instanceof Command.Query && onlyReadsRows();
+    }
+
+    /** Like {@link #isPlainRead}, but also true for COPY TO and DECLARE of such a query, and for SUBSCRIBE. */
+    boolean onlyReadsRows() {
+        Command.Query select = findQuery(command());
+        return select == null
+                ? command() instanceof Command.Subscribe
+                : select.lock() == null
+                        && getQuery().readsStoredRows()
+                        && !getQuery().hasSideEffects();
     }
 
     /** Returns false for statements that concern only the session or the node's status, and so run without a lease. */

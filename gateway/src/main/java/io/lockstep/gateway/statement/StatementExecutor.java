@@ -87,7 +87,7 @@ public final class StatementExecutor {
     private LoopFuture<Void> startPortal(Portal portal, long rowLimit) {
         Command command = portal.statement().compiled().command();
         portal.markStarted();
-        retries = null;
+        resetRetries();
         session.beginStatement();
         CompiledStatement pageQuery = lazyTransaction.isStarted() || rowLimit != ResultCursor.ALL_ROWS
                 ? null
@@ -107,6 +107,11 @@ public final class StatementExecutor {
         return replies.isEmpty() || joinsQueuedWrites
                 ? bindToCatalog(portal, rowLimit)
                 : flushWrites().thenCompose(_ -> bindToCatalog(portal, rowLimit));
+    }
+
+    private void resetRetries() {
+        retries = null;
+        session.token().resetFreshness();
     }
 
     /** Runs a statement of the simple protocol, where a write describes its result only if it succeeds. */
@@ -138,7 +143,7 @@ public final class StatementExecutor {
                         return LoopFuture.DONE;
                     }
                     portal.markStarted();
-                    retries = null;
+                    resetRetries();
                     return flushWrites()
                             .thenCompose(_ -> session.hasCurrentSchema() ? LoopFuture.DONE : session.awaitLease())
                             .thenCompose(_ -> startBoundPortal(portal));
@@ -300,8 +305,10 @@ public final class StatementExecutor {
         }
         long progress = session.progress();
         boolean followsDdl = session.schema().isActive();
-        return retryIfStale(
-                dispatchCommand(statement, portal, rowLimit), progress, followsDdl, statement, portal, rowLimit);
+        LoopFuture<Void> outcome = retries != null && retries.canReuseFreshness(statement)
+                ? session.token().runReusingFreshness(() -> dispatchCommand(statement, portal, rowLimit))
+                : dispatchCommand(statement, portal, rowLimit);
+        return retryIfStale(outcome, progress, followsDdl, statement, portal, rowLimit);
     }
 
     /** Starts the statement again if its plan is stale or its cut expires while the session is still at {@code progress}. */

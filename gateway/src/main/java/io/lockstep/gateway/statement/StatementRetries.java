@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class StatementRetries {
     private final Session session;
     private @Nullable Long firstCutExpiryNanos;
+    private boolean isStale;
 
     StatementRetries(Session session) {
         this.session = session;
@@ -25,6 +26,7 @@ final class StatementRetries {
     LoopFuture<?> awaitRetry(
             CompiledStatement statement, Portal portal, Throwable failure, boolean hasHadEffect, boolean followsDdl) {
         long catalogVersion = statement.catalog().version();
+        isStale = Futures.isError(failure, ShardResult.STALE_PLAN);
         if (statement.command() instanceof Command.Ddl ddl && conflictsWithOtherDdl(ddl, failure)) {
             return session.awaitCut(
                     _ -> session.lane().cluster().metadata().catalog().version() > catalogVersion,
@@ -35,13 +37,20 @@ final class StatementRetries {
             CommittedSchema schema = session.schema().committedSchema();
             return schema.awaitCommit(schema.getCatalog());
         }
-        boolean isStale = Futures.isError(failure, ShardResult.STALE_PLAN);
         if (hasHadEffect || !(isStale || canRetryAtNewerCut(statement, failure, followsDdl))) {
             return LoopFuture.failedFuture(failure);
         }
         portal.close();
         session.restartStatement();
         return isStale ? session.awaitCatalogAfter(catalogVersion) : advancePastExpiredCut();
+    }
+
+    /** Locks, writes and the row checks of DDL need a cut from after their own steps, not only from after the statement began. */
+    boolean canReuseFreshness(CompiledStatement statement) {
+        return isStale
+                && statement.onlyReadsRows()
+                && !session.schema().isActive()
+                && !session.coordinator().rows().isActive();
     }
 
     /** Binding has checked the names, so only a newer catalog can refuse them, and IF [NOT] EXISTS must see that one. */
