@@ -4,18 +4,19 @@
 
 **Symptom.** The link from the controller's leader to node B was cut, and `TRUNCATE t` began. Before it returned, a session on node A saw the empty table
 and inserted a row. Then B acknowledged a second insert. Only the first row remained, which no order of the statements explains.
+With five nodes, and the controller on the smaller side of a partition, the `TRUNCATE` got `08007`, and all 340 inserts that the other side then acknowledged were lost.
 
 **Cause.** A statement that is its whole transaction was published as permanent at once. Only its response waited until every shard enforced it; other
 sessions used it as soon as their node had it.
 
-**Fix.** A change that gives an existing table name other storage takes the path of a refill: it is provisional, so other sessions wait, and is confirmed
-once every shard enforces it. That covers `TRUNCATE`, and blocks that drop and create a table or swap names.
+**Fix.** A change that gives a table name new storage takes the path of a refill: it is provisional, so other sessions wait, and is confirmed
+once every shard enforces it.
 
-A plain `DROP TABLE` stays permanent at once, so that it works while a shard is down or full.
+The first fix covered only names that were in use. That left a `DROP TABLE` that had not returned or had timed out, followed by a `CREATE TABLE`. So every new name
+counts. The drop itself stays permanent at once, so that it works while a shard is down or full.
 
-**Still open.** The bug therefore remains if a second session reuses the name before that drop, or a rename, has returned. That case of the test is expected to fail.
-
-**Cost.** A second controller command. The table's users wait during the first, and a change that times out is undone instead of staying.
+**Cost.** A second controller command for each statement that creates, renames or truncates a table. The table's users wait during the first, and a change that
+times out is undone instead of staying.
 
 **Test.** `CutLinkSimulationTest.writeThatFollowsAReadOfAReplacedTableSurvives`. `survivorThatGotRowsButNoMetadataReadsThem` relied on a `TRUNCATE`
-that took effect although it timed out; it now also drops and creates the table, which still does.
+that took effect although it timed out. It has gained cases in which the survivor leads no shard, so that the `TRUNCATE` must take effect.

@@ -85,14 +85,15 @@ public final class SchemaChanges {
      * one shard could then show the new ones while another still accepts writes to the old ones.
      */
     boolean canPublishPermanently() {
-        return !needsRowChecks() && !(hasUnpublishedChanges() && replacesTable());
+        return !needsRowChecks() && !(hasUnpublishedChanges() && assignsTableName());
     }
 
-    private boolean replacesTable() {
+    /** Even a free name counts, since the DROP or rename that freed it may not have reached every shard. */
+    private boolean assignsTableName() {
         Catalog before = getBaseCatalog();
         return getLocalCatalog().listChangedTables(before).stream().anyMatch(table -> {
             Table original = before.findTable(table.name());
-            return original != null && original.storageId() != table.storageId();
+            return original == null || original.storageId() != table.storageId();
         });
     }
 

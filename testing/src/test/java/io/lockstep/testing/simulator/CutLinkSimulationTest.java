@@ -107,11 +107,7 @@ class CutLinkSimulationTest extends ScriptedSimulationBase {
         writer.execute("INSERT INTO items VALUES (" + key + ")");
 
         assertThat(administrators).map(ScriptedSession::awaitResult).containsOnly("");
-        String storedKey = writer.execute("SELECT k FROM items WHERE k = " + key);
-        if (administrators.size() > 1) {
-            knownBug.expectFailure("but was: \"\"");
-        }
-        assertThat(storedKey).isEqualTo(Integer.toString(key));
+        assertThat(writer.execute("SELECT k FROM items WHERE k = " + key)).isEqualTo(Integer.toString(key));
     }
 
     @ParameterizedTest

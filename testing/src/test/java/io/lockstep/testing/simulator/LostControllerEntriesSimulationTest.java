@@ -288,7 +288,7 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
 
     @ParameterizedTest
     @CsvSource({"1, false", "1, true", "2, false", "2, true"})
-    void survivorThatGotRowsButNoMetadataReadsThem(int featureVersion, boolean dropsTable) {
+    void survivorThatGotRowsButNoMetadataReadsThem(int featureVersion, boolean losesLeaderships) {
         startWithOneControllerNode(featureVersion);
         ScriptedSession session = openSession(0);
         session.execute("CREATE TABLE orders (id int PRIMARY KEY)", "INSERT INTO orders VALUES (1)");
@@ -298,12 +298,14 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
                 .setInterceptor((sender, destination, message) ->
                         isFeedBlocked(sender, destination, /* allowsPeers= */ featureVersion == 1) ? null : message);
         runForSeconds(10);
-        // DDL times out if that node leads a shard. That undoes only a TRUNCATE.
-        if (dropsTable) {
-            session.query("DROP TABLE orders");
-            session.query("CREATE TABLE orders (id int PRIMARY KEY)");
+        if (losesLeaderships) {
+            isolateNode(DATA_NODE_ID);
+            runForSeconds(5);
+            simulation.network().heal();
+            runForSeconds(5);
         }
-        boolean isEmptied = dropsTable || session.query("TRUNCATE orders").isEmpty();
+        // It can time out if that node leads a shard, and is then undone.
+        boolean isEmptied = session.query("TRUNCATE orders").isEmpty() || losesLeaderships;
         session.execute("INSERT INTO orders VALUES (2)");
         runForSeconds(5);
         String ids = forceRecovery().execute("SELECT id FROM orders ORDER BY id");
