@@ -9,6 +9,7 @@ foreign key from the items to the carts. Both succeeded, and up to 644 items wer
 an earlier child table the `DELETE` now removed the items before the `UPDATE` could move them.
 
 **Fix.** A `DELETE` runs again only if the cascading keys of all tables that it can reach are the same. Otherwise the commit reports its partial outcome with `08007`.
+New and dropped tables do not count: a second tester showed that they stopped commits needlessly.
 
 **Not covered.** The comparison is with the schema under which the statement was prepared. From reading, it would miss a change that precedes the
 statement's first run and is reversed during the commit.

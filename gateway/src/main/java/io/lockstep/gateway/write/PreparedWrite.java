@@ -66,6 +66,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
     private final @Nullable WriteLocks locks;
     private final boolean mayChangeImmutableKey;
     private final @Nullable PreparedQuery firstKeyChange;
+    private final int firstUnusedId;
     private final boolean hasDependentRows;
     private final boolean canRepeatShardKey;
     /** Null if a second run on the same rows could have another result. */
@@ -108,6 +109,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
         firstKeyChange = command.keyChangeCheck() == null
                 ? null
                 : new PreparedQuery(catalog, command.keyChangeCheck().planFirstViolation());
+        firstUnusedId = catalog.nextId();
         hasDependentRows = changesParentKeys(catalog, table, command.plan());
         canRepeatShardKey = table.primaryKey().size() > 1 && namesSingleRows(table, command.plan(), parameterCount);
         replayPlanner = hasRepeatableResult(plan) ? this::replanAfterReply : null;
@@ -194,15 +196,19 @@ public final class PreparedWrite implements ShardCall.Replanner {
         if (newTable.storageId() != table.storageId()
                 || Collections.indexOfSubList(newTable.columns(), table.columns()) != 0
                 || changesParentKeys(catalog, newTable, plan) != hasDependentRows
-                || (plan instanceof WritePlan.Delete && !listCascades(newPlan).equals(listCascades(shardPlan)))) {
+                || (plan instanceof WritePlan.Delete && !listCascades(newPlan, catalog).equals(listCascades(shardPlan, catalog)))) {
             throw createSchemaChangeError();
         }
         return newPlan;
     }
 
-    /** Lists the cascading foreign keys of the tables that a deletion can reach, each with the id of its child table. */
-    private static Set<Map.Entry<Integer, ForeignKey>> listCascades(ShardPlan deletion) {
+    /**
+     * Lists the cascading foreign keys that a deletion can reach, each with the id of its child table. A table that is new or
+     * dropped in {@code catalog} has no rows under a value that stayed locked.
+     */
+    private Set<Map.Entry<Integer, ForeignKey>> listCascades(ShardPlan deletion, Catalog catalog) {
         return deletion.decodeTables().stream()
+                .filter(child -> child.id() < firstUnusedId && catalog.findTable(child.id()) != null)
                 .flatMap(child -> child.foreignKeys().stream()
                         .filter(ForeignKey::cascadesDelete)
                         .map(key -> Map.entry(child.id(), key)))

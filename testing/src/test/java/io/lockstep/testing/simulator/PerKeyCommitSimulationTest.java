@@ -68,12 +68,15 @@ class PerKeyCommitSimulationTest extends ScriptedSimulationBase {
     @CsvSource(delimiter = '|', textBlock = """
             ALTER TABLE items ADD FOREIGN KEY (k, i) REFERENCES carts ON DELETE CASCADE | ERROR 08007 | 1
             ALTER TABLE items ADD FOREIGN KEY (k, i) REFERENCES notes ON DELETE CASCADE | ERROR 08007 | 1
+            DROP TABLE notes                                                            | ''          | 2
+            CREATE TABLE tags (k int PRIMARY KEY, i int, FOREIGN KEY (k, i) REFERENCES carts ON DELETE CASCADE) | '' | 2
             ALTER TABLE notes ADD note text                                             | ''          | 2
             """)
     void deletionRunsAgainOnlyWithTheSameCascades(String ddl, String expectedResult, String expectedCart) {
         writer.execute(
                 "CREATE TABLE carts (k int, i int, PRIMARY KEY (k, i))",
                 "CREATE TABLE notes (k int, i int, PRIMARY KEY (k, i), FOREIGN KEY (k, i) REFERENCES carts ON DELETE CASCADE)",
+                "CREATE TABLE coupons (k int PRIMARY KEY, i int, FOREIGN KEY (k, i) REFERENCES carts)",
                 "CREATE TABLE items (k int PRIMARY KEY, i int)",
                 "INSERT INTO carts VALUES (%1$d, 1), (%1$d, 2)".formatted(delayedKey),
                 "INSERT INTO notes VALUES (%1$d, 1), (%1$d, 2)".formatted(delayedKey),
