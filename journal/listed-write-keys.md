@@ -7,8 +7,14 @@ overwrote it. Two workers made 185 claims of 100 jobs. With `=` instead of `IN`,
 
 **Cause.** `ModificationBinder` looked for subqueries only among the expressions that it computes for the shard. One that lists the shard key values is not among them.
 
-**Fix.** Such a statement also searches for its values, locks them and reads again. The limits of that search apply: 64 values, and no volatile choice.
+**Fix.** If that subquery reads the target table, the statement also searches for its values, locks them and reads again. The limits of that search apply:
+64 values, and no volatile choice.
 
-**Cost.** It reads twice, and locks its source tables under its values, as the same statement with `EXISTS` or `USING` does.
+**Undone.** The first fix did so for every table. A second tester showed that ordinary backfills such as `UPDATE a ... WHERE k IN (SELECT k FROM b)` then ran at a fifth of
+their rate, deadlocked with other blocks, stopped half-way when a leader crashed, and got `54000` for a source of over 64 MiB under one value. That was worse than
+the stale read, which PostgreSQL has too.
 
-**Test.** `WriteLocksSimulationTest.subqueryThatListsTheValuesReadsUnderTheirLocks`.
+**Cost.** Statements whose subquery reads their target have those costs, as the same ones with `EXISTS` or `USING` do.
+
+**Test.** `subqueryThatListsTheValuesReadsUnderTheirLocks` and `writeWhoseValuesAnotherTableListsHoldsNoLockWhileItWaits` in `WriteLocksSimulationTest`.
+`subqueryOfAnotherTableThatListsTheValuesReadsUnderTheirLocks` is expected to fail.

@@ -156,11 +156,19 @@ final class ModificationBinder {
                 hoister.hoistAll(residual),
                 hoister);
         Command.Write write = createRepeatedWrite(plan, keys, hoister);
-        // The shard does not repeat a subquery that lists the values, unlike a filter on the table itself.
-        return hasTableSubquery(hoister) || (filter.valueArray() != null && LockKeyPlanner.countTableScans(keys) > 0)
+        return hasTableSubquery(hoister) || (filter.valueArray() != null && scansTarget(keys))
                 ? addLockKeys(
                         write, filter, keys, Plans.getColumnReferences(keys).getFirst())
                 : write;
+    }
+
+    /**
+     * The shard does not repeat a subquery that lists the values. One that reads only other tables still takes no lock, since open
+     * transactions would let a leader change stop such a backfill half-way.
+     */
+    private boolean scansTarget(Plan keys) {
+        return Plans.getScans(keys).stream()
+                .anyMatch(scan -> scan instanceof Plan.TableScan tableScan && tableScan.table().id() == table.id());
     }
 
     private static boolean hasTableSubquery(ParameterHoister hoister) {

@@ -237,6 +237,29 @@ class WriteLocksSimulationTest extends ScriptedSimulationBase {
         assertThat(other.execute("SELECT total FROM orders WHERE k = 7")).isEqualTo("1");
     }
 
+    @Test
+    void writeWhoseValuesAnotherTableListsHoldsNoLockWhileItWaits() {
+        writer.execute(PER_KEY, "INSERT INTO orders VALUES (3, 1, 0)");
+        other.execute(PER_KEY, "BEGIN", "UPDATE orders SET total = 1 WHERE k = 7");
+        writer.sendQuery("UPDATE orders SET total = total + 1 WHERE k IN (SELECT id FROM products)");
+        runForSeconds(1);
+
+        assertThat(other.query("UPDATE orders SET total = 1 WHERE k = 3; COMMIT")).isEmpty();
+        assertThat(writer.awaitResult()).isEmpty();
+    }
+
+    @Test
+    void subqueryOfAnotherTableThatListsTheValuesReadsUnderTheirLocks() {
+        other.execute("BEGIN", "UPDATE orders SET total = 1 WHERE k = 7", "UPDATE customers SET name = 'Bo' WHERE id = 7");
+        writer.sendQuery("DELETE FROM orders WHERE k IN " + ANN_ID + " RETURNING k");
+        runForSeconds(1);
+        other.execute("COMMIT");
+        String deletedKeys = writer.awaitResult();
+
+        knownBug.expectFailure("but was: \"7\"");
+        assertThat(deletedKeys).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {100, 1000})
     void writeOfManyValuesReadsUnderTheirLocks(int valueCount) {
