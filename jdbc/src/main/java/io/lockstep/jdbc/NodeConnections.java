@@ -131,11 +131,10 @@ final class NodeConnections {
 
     /** A node also gives 08007, with a hint, for a definite error that follows a partial commit. */
     static boolean isOutcomeUnknown(SQLException failure) {
-        return "08007".equals(failure.getSQLState())
-                && !ServerErrors.findLastError(failure)
-                        .map(ServerErrorMessage::getHint)
-                        .orElse("")
-                        .equals("Nothing else has committed, or will commit.");
+        return ServerErrors.streamErrors(failure)
+                .anyMatch(error -> "08007".equals(error.getSQLState())
+                        && !ServerErrors.getField(error, ServerErrorMessage::getHint)
+                                .equals("Nothing else has committed, or will commit."));
     }
 
     /** Closes the JDBC connection between two transactions if its URL now leads to another cluster. */

@@ -110,15 +110,10 @@ final class PerKeyBatch {
         }
     }
 
-    private static String getServerMessage(SQLException failure) {
-        return ServerErrors.findLastError(failure)
-                .map(ServerErrorMessage::getMessage)
-                .orElse("");
-    }
-
     /** Returns whether the block as a whole was too large, unlike one of its rows, and has committed no bulk write. */
     private static boolean exceedsTransaction(SQLException failure) {
-        String message = getServerMessage(failure);
+        String message = ServerErrors.getField(
+                ServerErrors.streamErrors(failure).findFirst().orElseThrow(), ServerErrorMessage::getMessage);
         return ("54000".equals(failure.getSQLState()) || "53200".equals(failure.getSQLState()))
                 && message.contains("transaction")
                 && !message.contains("already committed");

@@ -196,7 +196,8 @@ public final class PreparedWrite implements ShardCall.Replanner {
         if (newTable.storageId() != table.storageId()
                 || Collections.indexOfSubList(newTable.columns(), table.columns()) != 0
                 || changesParentKeys(catalog, newTable, plan) != hasDependentRows
-                || (plan instanceof WritePlan.Delete && !listCascades(newPlan, catalog).equals(listCascades(shardPlan, catalog)))) {
+                || (plan instanceof WritePlan.Delete
+                        && !listCascades(newPlan, catalog).equals(listCascades(shardPlan, catalog)))) {
             throw createSchemaChangeError();
         }
         return newPlan;

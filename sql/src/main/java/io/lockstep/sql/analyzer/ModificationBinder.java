@@ -168,7 +168,8 @@ final class ModificationBinder {
      */
     private boolean scansTarget(Plan keys) {
         return Plans.getScans(keys).stream()
-                .anyMatch(scan -> scan instanceof Plan.TableScan tableScan && tableScan.table().id() == table.id());
+                .anyMatch(scan -> scan instanceof Plan.TableScan tableScan
+                        && tableScan.table().id() == table.id());
     }
 
     private static boolean hasTableSubquery(ParameterHoister hoister) {

@@ -286,6 +286,26 @@ class DriverSessionIT {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"simple", "extended"})
+    void perKeyBatchIsNotSentAgainAfterItsBulkWrite(String queryMode) throws Exception {
+        String table = "counters_" + ORDER_IDS.incrementAndGet();
+        cluster.execute("CREATE TABLE " + table + " (k int PRIMARY KEY, n int)");
+        String increment = "INSERT INTO " + table
+                + " AS c SELECT g, 1 FROM generate_series(%d, %d) g ON CONFLICT (k) DO UPDATE SET n = c.n + 1";
+        try (Connection connection = connectWithProperty("preferQueryMode=" + queryMode);
+                Statement batch = connection.createStatement()) {
+            batch.execute("SET lockstep.atomicity = 'per_key'");
+            batch.addBatch(increment.formatted(-5000, -1));
+            for (int firstKey = 0; firstKey < 12_000; firstKey += 1000) {
+                batch.addBatch(increment.formatted(firstKey, firstKey + 999));
+            }
+
+            assertThatThrownBy(batch::executeBatch).hasMessageContaining("already committed");
+            assertThat(queryValue(connection, "SELECT max(n) FROM " + table)).isEqualTo("1");
+        }
+    }
+
     /** A timeout would stop a bulk write of the batch after some of its rows have committed. */
     @Test
     void perKeyBatchSetsNoLockTimeoutOfItsOwn() throws Exception {

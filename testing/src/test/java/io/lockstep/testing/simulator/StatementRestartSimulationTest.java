@@ -100,7 +100,11 @@ class StatementRestartSimulationTest extends ScriptedSimulationBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"SET lockstep.atomicity = per_key; CREATE SEQUENCE ids, ERROR 08007", "CREATE SEQUENCE ids, ERROR 55P03", "DROP SEQUENCE IF EXISTS ids, ERROR 55P03"})
+    @CsvSource({
+        "SET lockstep.atomicity = per_key; CREATE SEQUENCE ids, ERROR 08007",
+        "CREATE SEQUENCE ids, ERROR 55P03",
+        "DROP SEQUENCE IF EXISTS ids, ERROR 55P03"
+    })
     void errorAllowsNoRetryAfterDdlHasCommittedEarly(String ddl, String expectedResult) {
         session.execute("BEGIN", "UPDATE prices SET cents = 200 WHERE id = 1");
         migration.execute("SET lock_timeout = '1s'");
@@ -108,7 +112,8 @@ class StatementRestartSimulationTest extends ScriptedSimulationBase {
         assertThat(migration.query(ddl + "; BEGIN; UPDATE prices SET cents = 300 WHERE id = 1; COMMIT"))
                 .isEqualTo(expectedResult);
         migration.execute("ROLLBACK");
-        assertThat(migration.query("SELECT nextval('ids')")).isEqualTo(expectedResult.equals("ERROR 08007") ? "1" : "ERROR 42P01");
+        assertThat(migration.query("SELECT nextval('ids')"))
+                .isEqualTo(expectedResult.equals("ERROR 08007") ? "1" : "ERROR 42P01");
     }
 
     /** Lets the migration overtake what {@link #session} asks of the shards and the controller. */

@@ -244,13 +244,15 @@ class WriteLocksSimulationTest extends ScriptedSimulationBase {
         writer.sendQuery("UPDATE orders SET total = total + 1 WHERE k IN (SELECT id FROM products)");
         runForSeconds(1);
 
-        assertThat(other.query("UPDATE orders SET total = 1 WHERE k = 3; COMMIT")).isEmpty();
+        assertThat(other.query("UPDATE orders SET total = 1 WHERE k = 3; COMMIT"))
+                .isEmpty();
         assertThat(writer.awaitResult()).isEmpty();
     }
 
     @Test
     void subqueryOfAnotherTableThatListsTheValuesReadsUnderTheirLocks() {
-        other.execute("BEGIN", "UPDATE orders SET total = 1 WHERE k = 7", "UPDATE customers SET name = 'Bo' WHERE id = 7");
+        other.execute(
+                "BEGIN", "UPDATE orders SET total = 1 WHERE k = 7", "UPDATE customers SET name = 'Bo' WHERE id = 7");
         writer.sendQuery("DELETE FROM orders WHERE k IN " + ANN_ID + " RETURNING k");
         runForSeconds(1);
         other.execute("COMMIT");
