@@ -297,8 +297,8 @@ class DriverSessionIT {
                 Statement batch = connection.createStatement()) {
             batch.execute("SET lockstep.atomicity = 'per_key'");
             batch.addBatch(increment.formatted(-5000, -1));
-            for (int firstKey = 0; firstKey < 12_000; firstKey += 1000) {
-                batch.addBatch(increment.formatted(firstKey, firstKey + 999));
+            for (int firstKey = 0; firstKey < 12_000; firstKey += 40) {
+                batch.addBatch(increment.formatted(firstKey, firstKey + 39));
             }
 
             assertThatThrownBy(batch::executeBatch).hasMessageContaining("already committed");
