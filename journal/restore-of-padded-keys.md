@@ -14,7 +14,7 @@ The backup's text pads both values alike.
 After such a violation, the restore loads that table again, appends spaces to each repeated key, and warns. Searching every backup for such
 keys first would take memory for all keys of all tables with `char(n)`.
 
-The backup does not say which of two rows had the space, so they may swap it. Both print alike.
+The backup does not say which of two rows had the space, so they may swap it. Both print alike. [Format 2](restore-trims-char-values.md) does say it.
 
 ## Test
 

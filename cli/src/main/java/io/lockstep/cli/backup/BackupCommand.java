@@ -14,6 +14,7 @@ import io.lockstep.runtime.codec.Codec;
 import io.lockstep.runtime.system.DurableFiles;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.Table;
 import java.io.ByteArrayOutputStream;
@@ -84,7 +85,8 @@ public final class BackupCommand implements Callable<Integer> {
             Catalog catalog = snapshot.catalog();
             checkArgument(!catalog.users().isEmpty(), "a backup needs the admin privilege");
             createPrivateDirectory();
-            List<DataFile> dataFiles = copyTables(database, catalog, isPacked);
+            boolean keepsStoredSpaces = isPacked && catalog.featureVersion() >= FeatureVersion.UNPADDED_BACKUPS;
+            List<DataFile> dataFiles = copyTables(database, catalog, isPacked, keepsStoredSpaces);
             Map<String, Long> sequenceValues =
                     snapshot.selectFurthestValues(fetchSequenceState(database).values());
             database.execute("COMMIT");
@@ -99,7 +101,11 @@ public final class BackupCommand implements Callable<Integer> {
             // The cluster's own release cannot decode what a newer one encodes.
             StoredFile catalogFile = StoredFile.write(directory, "catalog.bin", snapshot.encodedCatalog());
             Manifest manifest = new Manifest(
-                    Manifest.FORMAT_VERSION, Instant.now().toString(), catalogFile, dataFiles, sequenceValues);
+                    keepsStoredSpaces ? Manifest.FORMAT_VERSION : Manifest.PADDED_FORMAT_VERSION,
+                    Instant.now().toString(),
+                    catalogFile,
+                    dataFiles,
+                    sequenceValues);
             manifest.write(directory);
             System.out.println("Saved " + manifest.countRows() + " rows of "
                     + catalog.tables().size() + " tables in " + directory + ".");
@@ -149,7 +155,7 @@ public final class BackupCommand implements Callable<Integer> {
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
     }
 
-    private List<DataFile> copyTables(Database database, Catalog catalog, boolean isPacked)
+    private List<DataFile> copyTables(Database database, Catalog catalog, boolean isPacked, boolean keepsStoredSpaces)
             throws IOException, SQLException {
         List<DataFile> dataFiles = new ArrayList<>();
 
@@ -161,8 +167,9 @@ public final class BackupCommand implements Callable<Integer> {
                 CopyOut copy = database.getCopyManager()
                         .copyOut("COPY " + Database.formatTarget(table, table.getVisibleColumns()) + " TO STDOUT"
                                 + (isPacked ? " (FORMAT packed)" : ""));
-                BiConsumer<byte[], ByteWriter> lineWriter =
-                        isPacked ? new CopyTranscoder(table)::writeText : (line, text) -> text.writeBytes(line);
+                BiConsumer<byte[], ByteWriter> lineWriter = isPacked
+                        ? new CopyTranscoder(table, keepsStoredSpaces)::writeText
+                        : (line, text) -> text.writeBytes(line);
                 while (copy.isActive()) {
                     dataFiles.add(writeDataFile(copy, lineWriter, table, "rows-%06d.gz".formatted(dataFiles.size())));
                     progress.advance(dataFiles.getLast().rowCount());

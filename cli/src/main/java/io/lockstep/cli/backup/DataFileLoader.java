@@ -37,13 +37,15 @@ final class DataFileLoader {
 
     private final Path directory;
     private final Catalog catalog;
+    private final boolean keepsStoredSpaces;
     private final ReadWriteLock wideRowLock = new ReentrantReadWriteLock(true);
 
     private final Set<String> ambiguousTableNames = new ConcurrentSkipListSet<>();
 
-    DataFileLoader(Path directory, Catalog catalog) {
+    DataFileLoader(Path directory, Catalog catalog, int formatVersion) {
         this.directory = directory;
         this.catalog = catalog;
+        keepsStoredSpaces = formatVersion != Manifest.PADDED_FORMAT_VERSION;
     }
 
     /** Returns the number of rows. {@link #reloadAmbiguousTables} must follow the last file. */
@@ -82,7 +84,7 @@ final class DataFileLoader {
     private long copyRows(Database database, Table table, DataFile dataFile, Consumer<@Nullable Object[]> editor)
             throws IOException, SQLException {
         byte[] text = readText(dataFile);
-        CopyTranscoder transcoder = new CopyTranscoder(table);
+        CopyTranscoder transcoder = new CopyTranscoder(table, keepsStoredSpaces);
         ByteWriter packed = new ByteWriter();
         boolean hasWideRow = false;
         for (int offset = 0; offset < text.length; ) {
@@ -118,7 +120,8 @@ final class DataFileLoader {
         for (int start = 0, end = 0; end < text.length; end++) {
             if (text[end] == '\n') {
                 if (end - start > MAX_INDEX_BYTES_PER_ROW / indexCount
-                        && countIndexBytes(table, new CopyTranscoder(table).parseLine(text, start, end))
+                        && countIndexBytes(
+                                        table, new CopyTranscoder(table, keepsStoredSpaces).parseLine(text, start, end))
                                 > MAX_INDEX_BYTES_PER_ROW) {
                     return true;
                 }

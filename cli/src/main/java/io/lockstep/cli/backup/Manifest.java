@@ -24,7 +24,10 @@ record Manifest(
         StoredFile catalog,
         List<DataFile> dataFiles,
         Map<String, Long> sequenceValues) {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
+
+    /** Pads {@code char(n)} values, which hides the trailing spaces that casts of feature version 1 stored. */
+    static final int PADDED_FORMAT_VERSION = 1;
 
     private static final String FILE_NAME = "manifest.json";
     private static final String CHECKSUM_FILE_NAME = "manifest.sha256";
@@ -62,8 +65,8 @@ record Manifest(
         JsonMapper mapper = new JsonMapper();
         int version = mapper.readTree(content).path("formatVersion").asInt();
         checkArgument(
-                version == FORMAT_VERSION,
-                "the backup has format version %s, but this program reads version %s",
+                version == FORMAT_VERSION || version == PADDED_FORMAT_VERSION,
+                "the backup has format version %s, but this program reads versions up to %s",
                 version,
                 FORMAT_VERSION);
         return mapper.readValue(content, Manifest.class);

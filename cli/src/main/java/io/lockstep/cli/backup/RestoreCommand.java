@@ -66,7 +66,7 @@ public final class RestoreCommand implements Callable<Integer> {
             checkArgument(
                     relationNames.isEmpty(), "restore needs an empty cluster, but this one has %s", relationNames);
             SchemaRestorer schema = new SchemaRestorer(database, catalog);
-            DataFileLoader loader = new DataFileLoader(directory, catalog);
+            DataFileLoader loader = new DataFileLoader(directory, catalog, manifest.formatVersion());
             Set<String> unindexedTableNames = new HashSet<>();
             for (DataFile dataFile : manifest.dataFiles()) {
                 if (loader.hasOversizedIndexEntries(dataFile)) {

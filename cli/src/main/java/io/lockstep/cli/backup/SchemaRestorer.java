@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.lockstep.cli.transfer.Database;
 import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.runtime.codec.Codec;
@@ -15,6 +16,7 @@ import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.InvalidDefinition;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.catalog.View;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -80,9 +82,17 @@ final class SchemaRestorer {
 
     /** Describes each definition that is invalid or missing. */
     List<String> listWarnings() {
-        return Stream.concat(
-                        InvalidDefinition.listAll(getRestoredCatalog()).stream().map(InvalidDefinition::message),
-                        indexWarnings.stream())
+        Catalog restored = getRestoredCatalog();
+        Stream<String> defaultWarnings = restored.tables().stream()
+                .flatMap(table -> table.columns().stream()
+                        .filter(column -> hasUnresolvedDefault(restored, column))
+                        .map(column ->
+                                "the default of column \"%s\" of table \"%s\" was not restored, because it names an omitted index"
+                                        .formatted(column.name(), table.name())));
+        return Streams.concat(
+                        InvalidDefinition.listAll(restored).stream().map(InvalidDefinition::message),
+                        indexWarnings.stream(),
+                        defaultWarnings)
                 .toList();
     }
 
@@ -170,9 +180,36 @@ final class SchemaRestorer {
                 List.of()));
     }
 
+    /** Omits the defaults that name a view or an index until {@code catalog} has it. */
+    private static Catalog omitUnresolvedDefaults(Catalog catalog) {
+        return catalog.withDefinitions(catalog.tables().stream()
+                .filter(table -> table.columns().stream().anyMatch(column -> hasUnresolvedDefault(catalog, column)))
+                .<CatalogObject>map(table -> new Table(
+                        table.id(),
+                        table.storageId(),
+                        table.revision(),
+                        table.name(),
+                        table.columns().stream()
+                                .map(column -> hasUnresolvedDefault(catalog, column)
+                                        ? column.withDefault(null, TableColumn.Identity.NONE)
+                                        : column)
+                                .toList(),
+                        table.primaryKeyName(),
+                        table.primaryKey(),
+                        table.checks(),
+                        table.foreignKeys(),
+                        table.localIndexes()))
+                .toList());
+    }
+
+    private static boolean hasUnresolvedDefault(Catalog catalog, TableColumn column) {
+        return column.getReferencedRelationIds().stream().anyMatch(id -> catalog.findRelation(id) == null);
+    }
+
     private void publishCatalog(Catalog catalog) throws SQLException {
         database.execute("ALTER SYSTEM SET restore_catalog = '"
                 + CatalogChange.Restore.formatPrefix(catalog.featureVersion())
-                + Base64.getEncoder().encodeToString(Codec.of(Catalog.class).encode(catalog)) + "'");
+                + Base64.getEncoder().encodeToString(Codec.of(Catalog.class).encode(omitUnresolvedDefaults(catalog)))
+                + "'");
     }
 }

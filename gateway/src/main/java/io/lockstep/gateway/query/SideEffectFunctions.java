@@ -154,12 +154,7 @@ final class SideEffectFunctions {
                     "setval: value " + value + " is out of bounds for sequence \"" + sequence.name() + "\"");
         }
         boolean isCalled = arguments.length < 3 || (boolean) arguments[2];
-        long distance = LongMath.saturatedSubtract(value, sequence.start());
-        if (distance % sequence.increment() != 0) {
-            throw SqlException.unsupported("setval to a value other than START plus a multiple of INCREMENT")
-                    .withHint("The next such value is " + (value - Math.ceilMod(distance, sequence.increment())) + ".");
-        }
-        long callCount = LongMath.saturatedAdd(distance / sequence.increment(), isCalled ? 1 : 0);
+        long callCount = LongMath.saturatedAdd(sequence.computeCallCount(value), isCalled ? 1 : 0);
         return publishSequence(session, sequence)
                 .thenCompose(_ -> session.cancellation()
                         .startOperation(

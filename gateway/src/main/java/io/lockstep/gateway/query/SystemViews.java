@@ -169,9 +169,7 @@ public final class SystemViews {
     }
 
     private static long computeLastValue(Sequence sequence, long reservedCount) {
-        long value = LongMath.saturatedAdd(
-                sequence.start(), LongMath.saturatedMultiply(reservedCount - 1, sequence.increment()));
-        return Math.clamp(value, sequence.minValue(), sequence.maxValue());
+        return sequence.getClampedValue(LongMath.saturatedSubtract(reservedCount, 1));
     }
 
     private static Stream<Object[]> listShards(ClusterView cluster, boolean isConfirmed) {

@@ -27,10 +27,12 @@ public final class CopyTranscoder {
     private final CopyEncoder encoder;
     private final TextCopyDecoder decoder;
 
-    public CopyTranscoder(Table table) {
+    /** With {@code keepsStoredSpaces}, {@code char(n)} values are neither padded nor trimmed. */
+    public CopyTranscoder(Table table, boolean keepsStoredSpaces) {
         columns = table.getVisibleColumns().stream()
                 .map(table.columns()::get)
-                .map(column -> ResultColumn.of(column.name(), column.type()))
+                .map(column -> ResultColumn.of(
+                        column.name(), keepsStoredSpaces ? column.type().withPadding() : column.type()))
                 .toList();
         encoder = new CopyEncoder(TEXT_OPTIONS, columns, ZoneOffset.UTC);
         decoder = new TextCopyDecoder(TEXT_OPTIONS, table.name(), columns, ZoneOffset.UTC);

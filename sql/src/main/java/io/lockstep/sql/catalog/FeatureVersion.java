@@ -61,6 +61,9 @@ public final class FeatureVersion {
     /** A node tells the other replicas of a group which request is blocking its event loop. */
     public static final int LONG_TASK_REPORTS = 2;
 
+    /** A backup holds {@code char(n)} values as they are stored. Older commands cannot read its format. */
+    public static final int UNPADDED_BACKUPS = 2;
+
     public static final int LATEST = 2;
 
     public static final VersionRange SUPPORTED = new VersionRange(OLDEST, LATEST);

@@ -23,9 +23,7 @@ public record Sequence(
         implements CatalogObject {
     /** Returns the value that the sequence generates after {@code callCount} earlier values. */
     public long getValue(long callCount) {
-        BigInteger value = BigInteger.valueOf(callCount)
-                .multiply(BigInteger.valueOf(increment))
-                .add(BigInteger.valueOf(start));
+        BigInteger value = computeUnboundedValue(callCount);
         if (value.bitLength() >= Long.SIZE || value.longValue() < minValue || value.longValue() > maxValue) {
             throw new SqlException(
                     SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
@@ -34,6 +32,36 @@ public record Sequence(
                                     increment > 0 ? "maximum" : "minimum", name, increment > 0 ? maxValue : minValue));
         }
         return value.longValue();
+    }
+
+    /** Like {@link #getValue}, but returns the bound that the value exceeds. */
+    public long getClampedValue(long callCount) {
+        return computeUnboundedValue(callCount)
+                .max(BigInteger.valueOf(minValue))
+                .min(BigInteger.valueOf(maxValue))
+                .longValue();
+    }
+
+    private BigInteger computeUnboundedValue(long callCount) {
+        return BigInteger.valueOf(callCount)
+                .multiply(BigInteger.valueOf(increment))
+                .add(BigInteger.valueOf(start));
+    }
+
+    /** Inverts {@link #getValue} for {@code setval}. */
+    public long computeCallCount(long value) {
+        BigInteger[] quotientAndRemainder = BigInteger.valueOf(value)
+                .subtract(BigInteger.valueOf(start))
+                .divideAndRemainder(BigInteger.valueOf(increment));
+        long remainder = quotientAndRemainder[1].longValue();
+        if (remainder != 0) {
+            throw SqlException.unsupported("setval to a value other than START plus a multiple of INCREMENT")
+                    .withHint("The next such value is " + (value - Math.ceilMod(remainder, increment)) + ".");
+        }
+        if (quotientAndRemainder[0].bitLength() >= Long.SIZE) {
+            throw SqlException.unsupported("setval to a value that is 2^63 or more increments from START");
+        }
+        return quotientAndRemainder[0].longValue();
     }
 
     /** Returns how many values the sequence generates from {@code start} on, or {@link Long#MAX_VALUE} if more. */

@@ -2,6 +2,7 @@ package io.lockstep.testing.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
@@ -9,7 +10,15 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import io.lockstep.runtime.codec.Codec;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableColumn;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.RowCodec;
+import io.lockstep.testing.KnownBug;
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.TestCluster;
 import java.io.ByteArrayInputStream;
@@ -38,6 +47,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
@@ -88,6 +98,9 @@ class BackupRoundTripIT {
                                     "jsonb_build_array((repeat('[', 999) || repeat(']', 999))::jsonb)",
                                     "'[1e131071, 1.0, \"\\n\\\\\"]'"))
                     .buildOrThrow();
+
+    @RegisterExtension
+    final KnownBug knownBug = new KnownBug();
 
     private TestCluster source;
     private TestCluster target;
@@ -161,15 +174,91 @@ class BackupRoundTripIT {
     @Test
     void restoresKeysThatDifferOnlyInTrailingSpaces() throws Exception {
         source.execute("CREATE TABLE items (k int, code char(4), PRIMARY KEY (k, code))");
-        // As the casts of feature version 1 stored them.
-        try (Connection connection = source.connect(0)) {
-            CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
-            ByteArrayOutputStream rows = new ByteArrayOutputStream();
-            copies.copyOut("COPY (SELECT 1, unnest(ARRAY['ab', 'ab ', 'ab  ', 'c'])) TO STDOUT (FORMAT packed)", rows);
-            copies.copyIn("COPY items FROM STDIN (FORMAT packed)", new ByteArrayInputStream(rows.toByteArray()));
-        }
+        insertUntrimmedRows("SELECT 1, unnest(ARRAY['ab', 'ab ', 'ab  ', 'c'])");
         assertThat(hashStoredRows(source)).hasSize(4);
+        restoreAsFormatVersion1();
+        assertThat(hashStoredRows(target)).isEqualTo(hashStoredRows(source));
+    }
+
+    @Test
+    void restoresStoredTrailingSpaces() throws Exception {
+        source.execute("CREATE TABLE items (k int, code char(3), codes char(3)[], PRIMARY KEY (k, code))");
+        insertUntrimmedRows("SELECT 1, unnest(ARRAY['a ', 'b', 'c  ', ' ']), ARRAY['a ', 'b', ' ', '', NULL]");
         assertRowsAreRestored();
+    }
+
+    @Test
+    void restoresStoredTrailingSpacesFromFormatVersion1() throws Exception {
+        source.execute("CREATE TABLE items (code char(2) PRIMARY KEY)");
+        insertUntrimmedRows("SELECT 'a '::text");
+        restoreAsFormatVersion1();
+        String code = LatestRows.queryRow(target, "SELECT '<' || code::text || '>' FROM items");
+
+        knownBug.expectFailure("<a>");
+        assertThat(code).isEqualTo("<a >");
+    }
+
+    @Test
+    void restoresDefaultsThatNameViewsAndIndexes() throws Exception {
+        source.execute(
+                "CREATE TABLE items (id int PRIMARY KEY, view_name text NOT NULL, index_name text)",
+                "CREATE MATERIALIZED VIEW names AS SELECT id, view_name, index_name FROM items",
+                "CREATE INDEX by_name ON items (view_name)",
+                "ALTER TABLE items ALTER view_name SET DEFAULT 'names'::regclass",
+                "ALTER TABLE items ALTER index_name SET DEFAULT 'by_name'::regclass",
+                "INSERT INTO items (id) VALUES (1)");
+        assertRowsAreRestored();
+        target.execute("INSERT INTO items (id) VALUES (2)");
+        assertThat(LatestRows.queryRow(target, "SELECT * FROM names WHERE id = 2"))
+                .isEqualTo("2|names|by_name");
+    }
+
+    @Test
+    void restoresDefaultThatNamesAnInvalidView() throws Exception {
+        source.execute(
+                "CREATE TABLE items (id int PRIMARY KEY, body text)",
+                "CREATE MATERIALIZED VIEW samples AS SELECT id % 2 AS parity, max(body) AS body FROM items GROUP BY 1",
+                "CREATE TABLE authors (id int PRIMARY KEY, view_name text DEFAULT 'samples'::regclass)",
+                "INSERT INTO items VALUES (1, repeat('x', 11000000))");
+        runCommand("backup", source);
+        assertThat(runCommand("restore", target)).contains("view \"samples\" is invalid");
+        target.execute("INSERT INTO authors (id) VALUES (1)");
+        assertThat(LatestRows.queryRow(target, "TABLE authors")).isEqualTo("1|samples");
+    }
+
+    @Test
+    void restoresSequencesWhoseDistanceFromStartOverflowsALong() throws Exception {
+        source.execute(
+                "CREATE TABLE items (id int PRIMARY KEY,"
+                        + " up bigint GENERATED ALWAYS AS IDENTITY (MINVALUE -9000000000000000000 INCREMENT 1000),"
+                        + " down bigint GENERATED ALWAYS AS IDENTITY (MAXVALUE 9000000000000000000 INCREMENT -1000))",
+                "SELECT setval('items_up_seq', 1000000000000000000), setval('items_down_seq', -1000000000000000000)");
+        runCommand("backup", source);
+        runCommand("restore", target);
+        assertThat(LatestRows.queryRow(target, "SELECT nextval('items_up_seq'), nextval('items_down_seq')"))
+                .isEqualTo("1000000000000001000|-1000000000000001000");
+    }
+
+    @Test
+    void restoresACatalogAboveTheLimitForNewDefinitions() throws Exception {
+        List<String> names = createLargeCatalogBackup(9);
+        runCommand("restore", target);
+        try {
+            assertThat(hashStoredRows(target)).isEqualTo(hashStoredRows(source));
+            assertThatThrownBy(() -> target.execute("CREATE TABLE authors (id int PRIMARY KEY)"))
+                    .hasMessageContaining("the limit is 4194304");
+        } finally {
+            target.execute("DROP TABLE " + String.join(", ", names));
+        }
+    }
+
+    @Test
+    void restoresACatalogAboveTwiceTheLimitForNewDefinitions() throws Exception {
+        createLargeCatalogBackup(17);
+        Throwable failure = catchThrowable(() -> runCommand("restore", target));
+
+        knownBug.expectFailure("but the limit is 8388608");
+        assertThat(failure).isNull();
     }
 
     @Test
@@ -353,6 +442,55 @@ class BackupRoundTripIT {
             assertThatThrownBy(() -> copies.copyIn("COPY items FROM STDIN (FORMAT packed)", new StringReader("")))
                     .hasFieldOrPropertyWithValue("SQLState", "42501");
         }
+    }
+
+    /** Stores the rows of {@code query} in {@code items} with their trailing spaces, as the casts of feature version 1 did. */
+    private void insertUntrimmedRows(String query) throws SQLException, IOException {
+        try (Connection connection = source.connect(0)) {
+            CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+            ByteArrayOutputStream rows = new ByteArrayOutputStream();
+            copies.copyOut("COPY (" + query + ") TO STDOUT (FORMAT packed)", rows);
+            copies.copyIn("COPY items FROM STDIN (FORMAT packed)", new ByteArrayInputStream(rows.toByteArray()));
+        }
+    }
+
+    /** Restores a new backup as format version 1, in which the trailing spaces of {@code char(n)} values are padding. */
+    private void restoreAsFormatVersion1() throws IOException {
+        runCommand("backup", source);
+        editManifest("\"formatVersion\" : 2", "\"formatVersion\" : 1");
+        runCommand("restore", target);
+    }
+
+    /** Makes a backup with {@code tableCount} more tables of 500 kB each, which release 0.3.0 accepted. Returns their names. */
+    private List<String> createLargeCatalogBackup(int tableCount) throws SQLException, IOException {
+        source.execute("CREATE TABLE items (id int PRIMARY KEY)", "INSERT INTO items VALUES (1)");
+        runCommand("backup", source);
+        Path path = directory.resolve("catalog.bin");
+        String oldHash = hashFile(path);
+        Catalog catalog = Codec.of(Catalog.class).decode(Files.readAllBytes(path));
+        List<String> names = IntStream.range(0, tableCount)
+                .mapToObj(index -> "large_" + index)
+                .toList();
+        for (String name : names) {
+            TableColumn column = TableColumn.of("id", SqlType.TEXT, true)
+                    .withDefault(new Expression.Literal("x".repeat(500_000), SqlType.TEXT), TableColumn.Identity.NONE);
+            catalog = catalog.apply(
+                    new CatalogChange.CreateTable(Table.of(0, name, List.of(column), List.of(0)), List.of()));
+        }
+        Files.write(path, Codec.of(Catalog.class).encode(catalog));
+        editManifest(oldHash, hashFile(path));
+        return names;
+    }
+
+    private void editManifest(String oldText, String newText) throws IOException {
+        Path manifest = directory.resolve("manifest.json");
+        assertThat(manifest).content().contains(oldText);
+        Files.writeString(manifest, Files.readString(manifest).replace(oldText, newText));
+        Files.writeString(directory.resolve("manifest.sha256"), hashFile(manifest));
+    }
+
+    private static String hashFile(Path path) throws IOException {
+        return Hashing.sha256().hashBytes(Files.readAllBytes(path)).toString();
     }
 
     private void assertRowsAreRestored() throws SQLException {

@@ -34,6 +34,11 @@ final class CatalogLimits {
     /** A restore sends the catalog in one statement, in base64. */
     private static final long MAX_CATALOG_BYTES = 11 << 20;
 
+    /** Release 0.3.0 had no limit, so its catalogs get an allowance. A node of this size has no heap for one. */
+    private static final long NODE_BYTES_WITHOUT_ALLOWANCE = 512 << 20;
+
+    private static final int NODE_BYTES_PER_ALLOWANCE_BYTE = 128;
+
     private static final int NODE_BYTES_PER_DATAFLOW = 1 << 20;
 
     /** Each dataflow has its own plan. The copies of one plan node take about 160 bytes of a node's heap. */
@@ -95,7 +100,7 @@ final class CatalogLimits {
     void checkChange(CatalogChange change, Catalog next) {
         Size growth = measureGrowth(metadata.catalog(), next);
         Size size = computeReservedSize().plus(growth);
-        long maxBytes = Math.min(MAX_CATALOG_BYTES, findLeastMemoryBytes(_ -> true) / NODE_BYTES_PER_CATALOG_BYTE);
+        long maxBytes = computeByteLimit(change);
         if (growth.bytes() > 0 && size.bytes() > maxBytes) {
             throw createError("the definitions of all relations would take %d bytes".formatted(size.bytes()), maxBytes);
         }
@@ -160,6 +165,14 @@ final class CatalogLimits {
             }
         }
         return current;
+    }
+
+    private long computeByteLimit(CatalogChange change) {
+        long memoryBytes = findLeastMemoryBytes(_ -> true);
+        long allowanceBytes = keepsDefinitions(change)
+                ? Math.max(0, memoryBytes - NODE_BYTES_WITHOUT_ALLOWANCE) / NODE_BYTES_PER_ALLOWANCE_BYTE
+                : 0;
+        return Math.min(MAX_CATALOG_BYTES, memoryBytes / NODE_BYTES_PER_CATALOG_BYTE + allowanceBytes);
     }
 
     private DefinitionSizes.Size computePlanLimit() {
