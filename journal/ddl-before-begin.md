@@ -10,8 +10,8 @@
 and rollback are unchanged. A block often chooses `per_key` or its modes just after `BEGIN`. The DDL still commits at that point, as long as the block has
 done nothing else.
 
-**Cost.** The changed relations stay locked until the block ends. A block that turns to `per_key` after other work is restricted as if it had run the DDL itself,
-and `SET transaction_isolation` or `transaction_read_only` after the DDL gets `25001`.
+**Cost.** The changed relations stay locked until the block ends. A block that turns to `per_key` after other work is restricted as if it had run the DDL itself.
+An independent model tester found that a `SHOW` counted as such work, and that `SET transaction_isolation` got `25001`. Both are fixed.
 
 **What remains.** Each of these would refuse scripts that work today:
 

@@ -1,5 +1,6 @@
 package io.lockstep.gateway.statement;
 
+import com.google.common.base.Ascii;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.query.Explainer;
@@ -277,13 +278,15 @@ public final class StatementExecutor {
             case SessionCommand.Begin begin when transaction.isolation().changesModes(begin.modes()) -> true;
             case SessionCommand.SetTransaction set
             when !set.isSessionDefault() && transaction.isolation().changesModes(set.modes()) -> true;
+            case SessionCommand.SetSetting set
+            when Ascii.equalsIgnoreCase(set.name(), "transaction_isolation") || Ascii.equalsIgnoreCase(set.name(), "transaction_read_only") -> true;
             default -> session.settings().isPerKey();
         };
     }
 
     private static boolean mayOnlyChangeSettings(CompiledStatement statement) {
         return switch (statement.command()) {
-            case SessionCommand.SetSetting _, SessionCommand.SetTransaction _ -> true;
+            case SessionCommand.SetSetting _, SessionCommand.SetTransaction _, SessionCommand.ResetAll _, SessionCommand.Show _ -> true;
             case Command.Query _ -> !statement.accessesRows();
             default -> false;
         };

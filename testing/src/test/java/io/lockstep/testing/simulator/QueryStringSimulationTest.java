@@ -263,6 +263,9 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
             SET LOCAL lock_timeout = 0; SET LOCAL lockstep.atomicity = 'per_key' | 5000
             SELECT set_config('lockstep.atomicity', 'per_key', true)             | 5000
             SET TRANSACTION ISOLATION LEVEL SERIALIZABLE                         | 1
+            SHOW lock_timeout; SET LOCAL lockstep.atomicity = 'per_key'          | 5000
+            RESET ALL; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE              | 1
+            SET transaction_isolation = 'serializable'                           | 1
             """)
     void ddlBeforeABlockDoesNotRestrictItsSettings(String settings, int rowCount) {
         session.execute("ALTER TABLE orders ALTER id TYPE bigint; BEGIN; " + settings
