@@ -18,5 +18,9 @@ counts. The drop itself stays permanent at once, so that it works while a shard 
 **Cost.** A second controller command for each statement that creates, renames or truncates a table. The table's users wait during the first, and a change that
 times out is undone instead of staying.
 
+**Regressions that were kept,** since the old bug lost rows. An independent model tester showed that these statements now share the outages of other provisional DDL:
+a `TRUNCATE` blocks writes to its parents while it waits for a shard or after its gateway has crashed, and itself waits for a parent's uncommitted DDL. A renamed index
+in the same block ends older snapshots of its view. `ReplacedTableSimulationTest` has the expected failures. Letting the controller confirm the change was not tried.
+
 **Test.** `CutLinkSimulationTest.writeThatFollowsAReadOfAReplacedTableSurvives`. `survivorThatGotRowsButNoMetadataReadsThem` relied on a `TRUNCATE`
 that took effect although it timed out. It has gained cases in which the survivor leads no shard, so that the `TRUNCATE` must take effect.

@@ -279,14 +279,18 @@ public final class StatementExecutor {
             case SessionCommand.SetTransaction set
             when !set.isSessionDefault() && transaction.isolation().changesModes(set.modes()) -> true;
             case SessionCommand.SetSetting set
-            when Ascii.equalsIgnoreCase(set.name(), "transaction_isolation") || Ascii.equalsIgnoreCase(set.name(), "transaction_read_only") -> true;
+            when Ascii.equalsIgnoreCase(set.name(), "transaction_isolation")
+                    || Ascii.equalsIgnoreCase(set.name(), "transaction_read_only") -> true;
             default -> session.settings().isPerKey();
         };
     }
 
     private static boolean mayOnlyChangeSettings(CompiledStatement statement) {
         return switch (statement.command()) {
-            case SessionCommand.SetSetting _, SessionCommand.SetTransaction _, SessionCommand.ResetAll _, SessionCommand.Show _ -> true;
+            case SessionCommand.SetSetting _,
+                    SessionCommand.SetTransaction _,
+                    SessionCommand.ResetAll _,
+                    SessionCommand.Show _ -> true;
             case Command.Query _ -> !statement.accessesRows();
             default -> false;
         };

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lockstep.simulation.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -260,6 +261,22 @@ class WriteLocksSimulationTest extends ScriptedSimulationBase {
 
         knownBug.expectFailure("but was: \"7\"");
         assertThat(deletedKeys).isEmpty();
+    }
+
+    @Test
+    void manyWorkersClaimDistinctRows() {
+        writer.execute(PER_KEY, "INSERT INTO orders SELECT g, 1, 0 FROM generate_series(11, 50) g");
+        List<ScriptedSession> workers =
+                Stream.generate(() -> openSession(0)).limit(30).toList();
+        workers.forEach(worker -> worker.sendQuery(
+                "UPDATE orders SET total = 1 WHERE k = (SELECT min(k) FROM orders WHERE total = 0) RETURNING k"));
+        List<Integer> claimedKeys = workers.stream()
+                .map(ScriptedSession::awaitResult)
+                .map(Integer::valueOf)
+                .toList();
+
+        knownBug.expectFailure("Found duplicate(s)");
+        assertThat(claimedKeys).doesNotHaveDuplicates();
     }
 
     @ParameterizedTest
