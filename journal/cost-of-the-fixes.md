@@ -20,3 +20,15 @@ lockstep bench run --customers 200000 --write-connections 768 --warmup 30 --dura
 | `verify`, s | 59; 54; 51 | 57; 57; 52 |
 
 The median throughput is 5% lower, and the ranges overlap. Nothing was tuned.
+
+The same comparison after the last fixes, on another such machine, again had no error, no violation and only equal views:
+
+| | 5b6fa0c0 | ee7909ab |
+| --- | --- | --- |
+| Reads/s | 328,048; 305,147; 369,364 | 338,956; 328,583; 201,714 |
+| Writes/s | 24,369; 22,659; 27,419 | 25,163; 24,400; 15,002 |
+| History p99, ms | 9.2; 13.3; 8.2 | 9.2; 9.4; 16.1 |
+| Write p99, ms | 27; 44; 28 | 31; 31; 49 |
+| Load, s | 129; 106; 94 | 97; 98; 124 |
+
+The median throughputs are equal. In the slow last run, the virtual machine waited 29 s for its host's CPUs, and in each other run under 0.3 s.

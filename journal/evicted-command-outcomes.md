@@ -31,3 +31,6 @@ version 2.
 ## Test
 
 `EvictedOutcomeTest`.
+
+The original script waits for the empty table while the session's node is paused, which a [provisional `TRUNCATE`](truncate-before-every-shard.md) no longer shows.
+A copy that waits until the table is readable kept all 100 later rows in both of its attempts. The `TRUNCATE` got `08007`.

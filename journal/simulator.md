@@ -58,6 +58,7 @@ On 16 machines with 8 cores each.
 | `19522bf`, `6a9c61f`, on one machine | Cluster, with graceful stops, lost view files and the 30 s liveness bound | 300,001 to 303,500; 310,001 to 314,000 | No violation |
 | `b94434d`, on one machine | Cluster | 314,001 to 319,000 | No violation |
 | `0568d94`, on one machine | Raft | 318,001 to 319,000 | No violation |
+| `ee7909a`, on one machine | Cluster; DDL history | 4,100,001 to 4,102,000; 4,200,001 to 4,201,000 | No violation |
 
 Four cluster seeds first ended in a `ConcurrentModificationException` of the test itself, when a `DROP` completed during the final check.
 They pass on the same server code with that loop fixed.
