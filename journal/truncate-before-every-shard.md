@@ -16,7 +16,8 @@ The first fix covered only names that were in use. That left a `DROP TABLE` that
 counts. The drop itself stays permanent at once, so that it works while a shard is down or full.
 
 **Cost.** A second controller command for each statement that creates, renames or truncates a table. The table's users wait during the first, and a change that
-times out is undone instead of staying.
+times out is undone instead of staying. In one run on a busy machine, concurrent blocks with `CREATE TABLE` got `40001` twice as often, and sessions that created and dropped
+children of one parent were six times slower.
 
 **Regressions that were kept,** since the old bug lost rows. An independent model tester showed that these statements now share the outages of other provisional DDL:
 a `TRUNCATE` blocks writes to its parents while it waits for a shard or after its gateway has crashed, and itself waits for a parent's uncommitted DDL. A renamed index

@@ -304,8 +304,9 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
             simulation.network().heal();
             runForSeconds(5);
         }
-        // It can time out if that node leads a shard, and is then undone.
-        boolean isEmptied = session.query("TRUNCATE orders").isEmpty() || losesLeaderships;
+        // Under feature version 2, it times out if that node leads a shard, and is then undone.
+        boolean hasTimedOut = session.query("TRUNCATE orders").equals("ERROR 08007");
+        boolean isEmptied = !hasTimedOut || featureVersion == 1 || losesLeaderships;
         session.execute("INSERT INTO orders VALUES (2)");
         runForSeconds(5);
         String ids = forceRecovery().execute("SELECT id FROM orders ORDER BY id");
