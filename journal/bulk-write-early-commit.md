@@ -10,7 +10,7 @@ wherever that fell, unless a foreign key or an upsert needed more.
 
 ## Fix
 
-Rows under a value that the transaction has written join the transaction, and only the others go into batches. `HeldRows` keeps the
+Rows under a value that the transaction has written join the transaction, and only the others go into batches. `BulkRowBuffer` keeps the
 first 65,536 rows or 4 MiB, packed, and divides them into batches by the hash of their value. `RowSorter` passes a larger input through a query's sort,
 which spills to an unlinked file. A table with one row per value, a source that names each value once, and a restore still stream.
 

@@ -1,5 +1,6 @@
 package io.lockstep.controller;
 
+import io.lockstep.controller.agent.ClusterBootstrap;
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.controller.placement.GroupPlanner;
 import io.lockstep.controller.state.ControllerEntry;

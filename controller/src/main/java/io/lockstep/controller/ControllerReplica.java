@@ -4,15 +4,17 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.controller.agent.ClusterBootstrap;
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.controller.leader.ControllerLeader;
 import io.lockstep.controller.leader.dataflow.CatalogUpgrade;
+import io.lockstep.controller.recovery.HistoryRestart;
+import io.lockstep.controller.recovery.SurvivorDiscovery;
 import io.lockstep.controller.state.CheckpointStore;
 import io.lockstep.controller.state.ControllerEntry;
 import io.lockstep.controller.state.ControllerSnapshot;
 import io.lockstep.controller.state.ControllerState;
-import io.lockstep.controller.state.HistoryRestart;
-import io.lockstep.controller.state.Ledger;
+import io.lockstep.controller.state.RecordStore;
 import io.lockstep.controller.state.SnapshotTransfer;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.GroupPlacement;
@@ -196,11 +198,11 @@ final class ControllerReplica implements StateMachine {
     private void leadAfterUpgrade(ControllerState committed, Consumer<ControllerEntry> log) {
         long leadership = lostLeadershipCount;
         ClusterMetadata metadata = committed.metadata();
-        Ledger ledger = new Ledger(committed.ledger().listAll());
+        RecordStore recordStore = new RecordStore(committed.recordStore().listAll());
         rpc.endpoint()
                 .loop()
                 .runBlocking(
-                        () -> new CatalogUpgrade(metadata, ledger),
+                        () -> new CatalogUpgrade(metadata, recordStore),
                         upgrade -> {
                             if (leadership == lostLeadershipCount) {
                                 leader = new ControllerLeader(

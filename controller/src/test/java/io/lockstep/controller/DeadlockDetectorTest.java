@@ -2,6 +2,7 @@ package io.lockstep.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.controller.agent.DeadlockDetector;
 import io.lockstep.protocol.cluster.ControllerMessage.LockWaitStatus;
 import io.lockstep.protocol.cluster.ControllerMessage.ReportLockWait;
 import io.lockstep.protocol.cluster.LockId;

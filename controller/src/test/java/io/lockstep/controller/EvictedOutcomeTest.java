@@ -3,7 +3,7 @@ package io.lockstep.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.controller.ControllerCluster.Result;
-import io.lockstep.controller.leader.CommandHistory;
+import io.lockstep.controller.leader.state.CommandHistory;
 import io.lockstep.protocol.cluster.ControllerClient;
 import io.lockstep.simulation.SimulatedNetwork;
 import io.lockstep.sql.SqlState;

@@ -3,8 +3,8 @@ package io.lockstep.server;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.audit.AuditHost;
-import io.lockstep.controller.ClusterBootstrap;
 import io.lockstep.controller.ControllerHost;
+import io.lockstep.controller.agent.ClusterBootstrap;
 import io.lockstep.gateway.Gateway;
 import io.lockstep.gateway.lane.GatewayMemory;
 import io.lockstep.projector.ProjectorHost;

@@ -14,7 +14,7 @@ import java.util.List;
  * @param seedIds the initial voters of the controller
  * @param initialNodeCount how many nodes must have registered before shards are placed
  * @param initialCatalog holds the first user
- * @param survivingNodeIds see {@link io.lockstep.controller.ClusterBootstrap}
+ * @param survivingNodeIds see {@link io.lockstep.controller.agent.ClusterBootstrap}
  */
 public record NodeConfig(
         NodeDescriptor descriptor,

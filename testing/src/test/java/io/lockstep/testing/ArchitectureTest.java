@@ -1,11 +1,14 @@
 package io.lockstep.testing;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.google.common.collect.Sets;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceRule;
 import io.lockstep.sql.plan.AccessPath;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -13,6 +16,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
@@ -30,6 +34,15 @@ class ArchitectureTest {
             List.of("sql"),
             List.of("storage", "replication"),
             List.of("runtime", "client", "jdbc"));
+
+    /** The dependencies that close the existing package cycles. This list may only shrink. */
+    private static final List<Map.Entry<String, String>> CYCLIC_DEPENDENCIES = List.of(
+            Map.entry("runtime", "runtime.memory"),
+            Map.entry("runtime", "runtime.work"),
+            Map.entry("sql.catalog", "sql.expression"),
+            Map.entry("sql.catalog", "sql.plan"),
+            Map.entry("sql.expression", "sql.plan"),
+            Map.entry("sql.system", "sql.analyzer"));
 
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -50,6 +63,17 @@ class ArchitectureTest {
                         .check(CLASSES);
             }
         }
+    }
+
+    @Test
+    void packagesHaveNoNewCycles() {
+        SliceRule rule = slices().matching("io.lockstep.(**)").should().beFreeOfCycles();
+        for (Map.Entry<String, String> dependency : CYCLIC_DEPENDENCIES) {
+            rule = rule.ignoreDependency(
+                    resideInAPackage("io.lockstep." + dependency.getKey()),
+                    resideInAPackage("io.lockstep." + dependency.getValue()));
+        }
+        rule.check(CLASSES);
     }
 
     @Test

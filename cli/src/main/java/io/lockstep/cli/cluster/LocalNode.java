@@ -3,7 +3,7 @@ package io.lockstep.cli.cluster;
 import com.google.common.base.Stopwatch;
 import io.lockstep.cli.node.NodeDefaults;
 import io.lockstep.cli.node.PropertyFiles;
-import io.lockstep.controller.ClusterBootstrap;
+import io.lockstep.controller.agent.ClusterBootstrap;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.system.DurableFiles;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.lockstep.controller.feed;
 
-import io.lockstep.controller.state.HistoryRestart;
+import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.runtime.Disk;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param peerAddress the address from which this data directory last joined, or null if an earlier release wrote it
  * @param metadataVersion a version of the metadata that has these addresses
- * @param historyNumber see {@link HistoryRestart#getHistoryNumber}
+ * @param historyNumber see {@link CutChain#getHistoryNumber}
  */
 public record ClusterIdentity(
         long clusterId,
@@ -29,7 +29,7 @@ public record ClusterIdentity(
     private static final String DIRECTORY = "cluster";
     private static final String FILE_NAME = "identity";
 
-    static ClusterIdentity create(NodeDescriptor node, ClusterMetadata metadata) {
+    public static ClusterIdentity create(NodeDescriptor node, ClusterMetadata metadata) {
         return new ClusterIdentity(
                 metadata.clusterId(),
                 node.nodeId(),
@@ -37,11 +37,11 @@ public record ClusterIdentity(
                 metadata.listControllerHosts(),
                 node.peerAddress(),
                 metadata.version(),
-                HistoryRestart.getHistoryNumber(metadata));
+                CutChain.getHistoryNumber(metadata));
     }
 
     /** Returns whether {@code stored} differs at most in its {@code metadataVersion}, which is not worth a write. */
-    boolean matches(@Nullable ClusterIdentity stored) {
+    public boolean matches(@Nullable ClusterIdentity stored) {
         return stored != null
                 && stored.equals(new ClusterIdentity(
                         clusterId,
@@ -69,7 +69,7 @@ public record ClusterIdentity(
         return RecordFiles.read(disk, DIRECTORY, FILE_NAME, ClusterIdentity.class);
     }
 
-    ClusterIdentity save(Disk disk) throws IOException {
+    public ClusterIdentity save(Disk disk) throws IOException {
         RecordFiles.write(disk, DIRECTORY + "/" + FILE_NAME, ClusterIdentity.class, this);
         return this;
     }

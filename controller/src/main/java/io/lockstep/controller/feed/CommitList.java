@@ -14,7 +14,7 @@ public record CommitList(byte[] bytes) {
         return new CommitList(output.toByteArray());
     }
 
-    static void writeCommit(ByteWriter output, Commit commit) {
+    public static void writeCommit(ByteWriter output, Commit commit) {
         output.writeVarInt(commit.shardId());
         output.writeVarLong(commit.term());
         output.writeVarLong(commit.index());

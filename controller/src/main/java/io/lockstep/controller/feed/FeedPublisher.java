@@ -80,7 +80,7 @@ public final class FeedPublisher {
         sendUpdate(nodeId, heartbeat.metadataVersion(), heartbeat.cutNumber(), ageNanos);
     }
 
-    void sendUpdate(int nodeId, long knownVersion, long knownCutNumber, long ageNanos) {
+    public void sendUpdate(int nodeId, long knownVersion, long knownCutNumber, long ageNanos) {
         send(nodeId, knownVersion, createUpdate(knownVersion, knownCutNumber, ageNanos, backlogSource.get()));
     }
 

@@ -52,7 +52,7 @@ public final class RelayTree {
     }
 
     /** Returns the parents of {@code nodeId}, starting with the one that should carry its status. */
-    List<Address> listParents(int nodeId) {
+    public List<Address> listParents(int nodeId) {
         int index = nodeIds.indexOf(nodeId);
         if (index < FIRST_LEVEL_SIZE) {
             return List.of(Service.CONTROLLER.addressOn(leaderId));

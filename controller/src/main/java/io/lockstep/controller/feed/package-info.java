@@ -1,2 +1,2 @@
-/** What runs on every node: the relay tree that carries cuts and metadata down, and status up. */
+/** The relay tree between the controller and the nodes, which carries cuts and metadata down, and status up. */
 package io.lockstep.controller.feed;

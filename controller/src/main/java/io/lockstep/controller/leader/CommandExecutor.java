@@ -4,10 +4,11 @@ import io.lockstep.controller.leader.dataflow.BuildCoordinator;
 import io.lockstep.controller.leader.dataflow.DataflowPlacer;
 import io.lockstep.controller.leader.dataflow.DataflowSpec;
 import io.lockstep.controller.leader.dataflow.FeatureUpgrades;
+import io.lockstep.controller.leader.state.UncommittedState;
+import io.lockstep.controller.state.ControllerRecord;
+import io.lockstep.controller.state.ControllerRecord.AdvisoryLock;
+import io.lockstep.controller.state.ControllerRecord.Outcome;
 import io.lockstep.controller.state.CutChain;
-import io.lockstep.controller.state.LedgerRecord;
-import io.lockstep.controller.state.LedgerRecord.AdvisoryLock;
-import io.lockstep.controller.state.LedgerRecord.Outcome;
 import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.cluster.Cut;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class CommandExecutor {
     private static final int MAX_AUDITS = 1000;
 
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final CutChain committedCuts;
     private final BuildCoordinator builds;
     private final DataflowPlacer placer;
@@ -32,33 +33,33 @@ final class CommandExecutor {
     private final FeatureUpgrades upgrades;
 
     CommandExecutor(
-            Draft draft,
+            UncommittedState uncommitted,
             CutChain committedCuts,
             BuildCoordinator builds,
             DataflowPlacer placer,
             SessionResources sessions,
             TentativeChanges tentativeChanges) {
-        this.draft = draft;
+        this.uncommitted = uncommitted;
         this.committedCuts = committedCuts;
         this.builds = builds;
         this.placer = placer;
         this.sessions = sessions;
         this.tentativeChanges = tentativeChanges;
-        this.upgrades = new FeatureUpgrades(draft, builds);
+        this.upgrades = new FeatureUpgrades(uncommitted, builds);
     }
 
     void execute(int nodeId, UUID requestId, ControllerCommand command) {
-        if (draft.history().isRecorded(requestId) || draft.history().isEvicted(requestId)) {
+        if (uncommitted.history().isRecorded(requestId) || uncommitted.history().isEvicted(requestId)) {
             return;
         }
-        draft.history().registerClient(nodeId, requestId);
+        uncommitted.history().registerClient(nodeId, requestId);
         try {
             switch (command) {
                 // It waits for the earlier changes. A new catalog version would only invalidate every plan.
                 case ControllerCommand.ChangeCatalog request
                 when request.change() instanceof CatalogChange.Batch batch
                         && batch.changes().isEmpty() ->
-                    draft.recordOutcome(new Outcome(requestId, draft.requireCut(), null, 0L));
+                    uncommitted.recordOutcome(new Outcome(requestId, uncommitted.requireCut(), null, 0L));
                 case ControllerCommand.ChangeCatalog request -> {
                     checkPredictedIds(request.expectedNextId());
                     builds.startChange(requestId, request.change(), request.preconditions());
@@ -73,17 +74,17 @@ final class CommandExecutor {
                 case ControllerCommand.AlterSystem(String name, String value)
                 when name.equals(FeatureVersion.SETTING_NAME) ->
                     upgrades.startUpgrade(requestId, SystemAlteration.parseValue(name, value));
-                default -> draft.recordOutcome(new Outcome(requestId, computeValue(nodeId, command), null, null));
+                default -> uncommitted.recordOutcome(new Outcome(requestId, computeValue(nodeId, command), null, null));
             }
         } catch (SqlException e) {
-            draft.recordOutcome(new Outcome(requestId, 0, e.error(), null));
+            uncommitted.recordOutcome(new Outcome(requestId, 0, e.error(), null));
         }
     }
 
     /** A change that names its new objects by the ids of others must not even be validated, or its error would mislead. */
     private void checkPredictedIds(@Nullable Integer expectedNextId) {
         if (expectedNextId != null
-                && expectedNextId != draft.metadata().catalog().nextId()) {
+                && expectedNextId != uncommitted.metadata().catalog().nextId()) {
             throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the schema was changed concurrently");
         }
     }
@@ -91,8 +92,8 @@ final class CommandExecutor {
     private long computeValue(int nodeId, ControllerCommand command) {
         return switch (command) {
             case ControllerCommand.AllocateSequenceRange(int sequenceId, int count) ->
-                draft.allocateRange(
-                        draft.metadata().catalog().getSequence(sequenceId).id(), Long.MIN_VALUE, count);
+                uncommitted.allocateRange(
+                        uncommitted.metadata().catalog().getSequence(sequenceId).id(), Long.MIN_VALUE, count);
             case ControllerCommand.TryLock(long sessionId, String key, boolean shared) ->
                 sessions.tryLock(new AdvisoryLock(sessions.identifySession(nodeId, sessionId), key, shared)) ? 1 : 0;
             case ControllerCommand.OpenChangeFeed(long sessionId, int relationId, long startCut) ->
@@ -110,20 +111,24 @@ final class CommandExecutor {
             case ControllerCommand.ConfirmChange(UUID changeId) -> tentativeChanges.confirmChange(changeId);
             case ControllerCommand.Cancel(UUID requestId) -> builds.cancel(requestId);
             case ControllerCommand.AlterSystem(String name, String value) ->
-                SystemAlteration.apply(draft.metadata(), name, value);
+                SystemAlteration.apply(uncommitted.metadata(), name, value);
             case ControllerCommand.SetSequenceCallCount(int sequenceId, long callCount) ->
-                setCallCount(draft.metadata().catalog().getSequence(sequenceId).id(), callCount);
+                setCallCount(
+                        uncommitted.metadata().catalog().getSequence(sequenceId).id(), callCount);
             case ControllerCommand.Unlock(long sessionId, String key, boolean shared) ->
-                draft.remove(new AdvisoryLock(sessions.identifySession(nodeId, sessionId), key, shared));
+                uncommitted.remove(new AdvisoryLock(sessions.identifySession(nodeId, sessionId), key, shared));
             case ControllerCommand.CloseChangeFeed(long sessionId, long dataflowId)
             when dataflowId == ControllerCommand.CloseChangeFeed.ALL_FEEDS ->
                 sessions.closeChangeFeeds(sessions.identifySession(nodeId, sessionId));
             case ControllerCommand.CloseChangeFeed(long sessionId, long dataflowId) ->
                 sessions.closeChangeFeed(
-                        new LedgerRecord.ChangeFeed(dataflowId, sessions.identifySession(nodeId, sessionId)));
+                        new ControllerRecord.ChangeFeed(dataflowId, sessions.identifySession(nodeId, sessionId)));
             case ControllerCommand.RecordAudit(AuditRecord audit) -> {
-                draft.put(new LedgerRecord.Audit(audit));
-                draft.ledger().listExcess(LedgerRecord.Audit.class, MAX_AUDITS).forEach(draft::remove);
+                uncommitted.put(new ControllerRecord.Audit(audit));
+                uncommitted
+                        .recordStore()
+                        .listExcess(ControllerRecord.Audit.class, MAX_AUDITS)
+                        .forEach(uncommitted::remove);
             }
             default ->
                 throw new IllegalArgumentException(
@@ -132,16 +137,16 @@ final class CommandExecutor {
     }
 
     private void setCallCount(int sequenceId, long callCount) {
-        LedgerRecord.Counter counter = draft.ledger().find(LedgerRecord.Counter.class, sequenceId);
+        ControllerRecord.Counter counter = uncommitted.recordStore().find(ControllerRecord.Counter.class, sequenceId);
         if (callCount < (counter == null ? 0 : counter.nextValue())) {
-            var _ = draft.allocateRange(LedgerRecord.Counter.SEQUENCE_RESETS, 0, 1);
+            var _ = uncommitted.allocateRange(ControllerRecord.Counter.SEQUENCE_RESETS, 0, 1);
         }
-        draft.put(new LedgerRecord.Counter(sequenceId, callCount));
+        uncommitted.put(new ControllerRecord.Counter(sequenceId, callCount));
     }
 
     private long startChangeFeed(int relationId, long startCutNumber) {
-        Cut startCut = startCutNumber < 0 ? draft.latestCut() : committedCuts.findCut(startCutNumber);
-        long retainedNumber = draft.metadata().current().retainedCut().number();
+        Cut startCut = startCutNumber < 0 ? uncommitted.latestCut() : committedCuts.findCut(startCutNumber);
+        long retainedNumber = uncommitted.metadata().current().retainedCut().number();
         if (startCut == null || startCut.number() < retainedNumber) {
             throw new SqlException(
                     SqlState.SNAPSHOT_TOO_OLD,
@@ -149,10 +154,10 @@ final class CommandExecutor {
                             .formatted(
                                     startCutNumber,
                                     retainedNumber,
-                                    draft.latestCut().number()));
+                                    uncommitted.latestCut().number()));
         }
         builds.checkChangeFeed(relationId);
-        Catalog catalog = draft.metadata().catalog();
+        Catalog catalog = uncommitted.metadata().catalog();
         // If the provisional changes commit and affect the relation, the gateway ends the feed.
         return placer.startDataflow(
                 DataflowSpec.createChangeFeed(catalog.revertProvisional(catalog.tableLocks()), relationId), startCut);

@@ -2,7 +2,9 @@ package io.lockstep.controller.leader;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.lockstep.controller.state.LedgerRecord.Outcome;
+import io.lockstep.controller.leader.state.NodeTracker;
+import io.lockstep.controller.leader.state.UncommittedState;
+import io.lockstep.controller.state.ControllerRecord.Outcome;
 import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.runtime.Message;
 import java.util.ArrayList;
@@ -19,18 +21,18 @@ final class CommandResponses {
     private record Waiter(UUID requestId, Consumer<Message> responder, long deadlineNanos) {}
 
     private final List<Waiter> waiters = new ArrayList<>();
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final NodeTracker nodes;
     private final LeaseTracker leases;
 
-    CommandResponses(Draft draft, NodeTracker nodes, LeaseTracker leases) {
-        this.draft = draft;
+    CommandResponses(UncommittedState uncommitted, NodeTracker nodes, LeaseTracker leases) {
+        this.uncommitted = uncommitted;
         this.nodes = nodes;
         this.leases = leases;
     }
 
     void addWaiter(UUID requestId, Consumer<Message> responder) {
-        waiters.add(new Waiter(requestId, responder, draft.loop().nowNanos() + MAX_HOLD_NANOS));
+        waiters.add(new Waiter(requestId, responder, uncommitted.loop().nowNanos() + MAX_HOLD_NANOS));
     }
 
     void sendReadyResponses() {
@@ -38,18 +40,18 @@ final class CommandResponses {
     }
 
     private boolean tryRespond(Waiter waiter) {
-        Outcome outcome = draft.ledger().find(Outcome.class, waiter.requestId());
+        Outcome outcome = uncommitted.recordStore().find(Outcome.class, waiter.requestId());
         Message response = outcome != null
                 ? findResponse(outcome)
-                : draft.history().isEvicted(waiter.requestId())
+                : uncommitted.history().isEvicted(waiter.requestId())
                         ? new ControllerMessage.Failed(ControllerMessage.OUTCOME_EVICTED)
                         : null;
         if (response != null) {
-            draft.runAfterCommit(() -> waiter.responder().accept(response));
+            uncommitted.runAfterCommit(() -> waiter.responder().accept(response));
             return true;
         }
         leases.requestSuspensions();
-        if (draft.loop().nowNanos() > waiter.deadlineNanos()) {
+        if (uncommitted.loop().nowNanos() > waiter.deadlineNanos()) {
             waiter.responder()
                     .accept(
                             outcome == null
@@ -73,11 +75,11 @@ final class CommandResponses {
         if (outcome.shardCatalogVersion() == null) {
             return new ControllerMessage.Completed(outcome.value());
         }
-        boolean effective = draft.haveAllShardsReached(outcome.shardCatalogVersion())
+        boolean effective = uncommitted.haveAllShardsReached(outcome.shardCatalogVersion())
                 && nodes.haveLiveNodesReached(outcome.value())
                 && leases.haveOtherLeasesExpired(outcome.value());
         return effective
-                ? new ControllerMessage.Completed(Math.max(outcome.value(), draft.requireCoveringCut()))
+                ? new ControllerMessage.Completed(Math.max(outcome.value(), uncommitted.requireCoveringCut()))
                 : null;
     }
 }

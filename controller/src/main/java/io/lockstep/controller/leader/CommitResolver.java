@@ -1,6 +1,7 @@
 package io.lockstep.controller.leader;
 
 import io.lockstep.controller.leader.dataflow.BuildCoordinator;
+import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardClient;
@@ -19,13 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitResolver {
     private final Set<UUID> pendingOwnerIds = new HashSet<>();
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final BuildCoordinator builds;
     private final Supplier<@Nullable ShardClient> shards;
 
     /** {@code shards} returns null until this node has joined the cluster. */
-    CommitResolver(Draft draft, BuildCoordinator builds, Supplier<@Nullable ShardClient> shards) {
-        this.draft = draft;
+    CommitResolver(UncommittedState uncommitted, BuildCoordinator builds, Supplier<@Nullable ShardClient> shards) {
+        this.uncommitted = uncommitted;
         this.builds = builds;
         this.shards = shards;
     }
@@ -53,7 +54,7 @@ final class CommitResolver {
             client.submit(
                     shardId,
                     new Operation.ResolveSchemaChanges(ownerId),
-                    result -> draft.schedule(0, () -> onShardResult(ownerId, result)));
+                    result -> uncommitted.schedule(0, () -> onShardResult(ownerId, result)));
         }
         return false;
     }
@@ -64,21 +65,23 @@ final class CommitResolver {
         // Other sessions read from the cut of the confirmation on, so that cut must have the rows.
         if (result.error() == null
                 && findCommitPoint(ownerId) != null
-                && (!result.committed() || draft.latestCut().covers(result.shardId(), result.index()))) {
+                && (!result.committed() || uncommitted.latestCut().covers(result.shardId(), result.index()))) {
             applyOutcome(ownerId, result.committed());
         }
     }
 
     private void applyOutcome(UUID ownerId, boolean isCommitted) {
         builds.startChange(
-                new UUID(draft.loop().random().nextLong(), draft.loop().random().nextLong()),
+                new UUID(
+                        uncommitted.loop().random().nextLong(),
+                        uncommitted.loop().random().nextLong()),
                 isCommitted
                         ? new CatalogChange.ConfirmProvisional(ownerId)
                         : new CatalogChange.PrepareProvisional(ownerId, null));
     }
 
     private TableLock.@Nullable CommitPoint findCommitPoint(UUID ownerId) {
-        TableLock lock = draft.metadata().catalog().findProvisionalLock(ownerId);
+        TableLock lock = uncommitted.metadata().catalog().findProvisionalLock(ownerId);
         return lock == null ? null : lock.commitPoint();
     }
 }

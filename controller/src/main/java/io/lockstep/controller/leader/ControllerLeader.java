@@ -3,10 +3,10 @@ package io.lockstep.controller.leader;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lockstep.controller.agent.ServingLease;
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.controller.feed.FeedPublisher;
 import io.lockstep.controller.feed.RelayTree;
-import io.lockstep.controller.feed.ServingLease;
 import io.lockstep.controller.leader.dataflow.BacklogMonitor;
 import io.lockstep.controller.leader.dataflow.BuildCoordinator;
 import io.lockstep.controller.leader.dataflow.CatalogUpgrade;
@@ -15,9 +15,12 @@ import io.lockstep.controller.leader.dataflow.DataflowHealth;
 import io.lockstep.controller.leader.dataflow.DataflowPlacer;
 import io.lockstep.controller.leader.dataflow.DataflowSupervisor;
 import io.lockstep.controller.leader.dataflow.RetentionPolicy;
+import io.lockstep.controller.leader.state.NodeTracker;
+import io.lockstep.controller.leader.state.UncommittedState;
+import io.lockstep.controller.recovery.HistoryRestart;
 import io.lockstep.controller.state.ControllerEntry;
 import io.lockstep.controller.state.ControllerState;
-import io.lockstep.controller.state.HistoryRestart;
+import io.lockstep.controller.state.CutChain;
 import io.lockstep.controller.state.MetadataDelta;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
@@ -61,7 +64,7 @@ public final class ControllerLeader {
     private final Network network;
     private final Endpoint endpoint;
     private final ControllerState committed;
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final FeedPublisher publisher;
     private final NodeTracker nodes;
     private final LeaseTracker leases;
@@ -96,40 +99,40 @@ public final class ControllerLeader {
         this.committed = committed;
         this.replication = replication;
         endpoint = rpc.endpoint();
-        draft = new Draft(endpoint.loop(), replication, committed, log);
+        uncommitted = new UncommittedState(endpoint.loop(), replication, committed, log);
         if (upgrade != null) {
-            upgrade.applyTo(draft);
+            upgrade.applyTo(uncommitted);
         }
-        nodes = new NodeTracker(draft.metadata());
-        leases = new LeaseTracker(draft, nodes);
+        nodes = new NodeTracker(uncommitted.metadata());
+        leases = new LeaseTracker(uncommitted, nodes);
         DataflowHealth health = new DataflowHealth(nodes);
-        backlogMonitor = new BacklogMonitor(draft, committed.cuts(), health);
-        cutMerger = new CutMerger(draft, committed.cuts(), health);
+        backlogMonitor = new BacklogMonitor(uncommitted, committed.cuts(), health);
+        cutMerger = new CutMerger(uncommitted, committed.cuts(), health);
         publisher = new FeedPublisher(
                 endpoint,
                 committed.metadata(),
                 committed.cuts().latestCut(),
                 committed.cuts()::findCut,
                 backlogMonitor::backlog);
-        slowNodes = new SlowNodeDetector(draft.metadata(), nodes);
-        duplicates = new DuplicateProcessDetector(draft, nodes);
-        groups = new GroupTracker(draft.metadata(), nodes);
-        sessions = new SessionResources(draft, nodes);
-        DataflowPlacer placer = new DataflowPlacer(draft, nodes, health);
-        BuildCoordinator builds = new BuildCoordinator(draft, placer, health);
-        supervisor = new DataflowSupervisor(draft, builds, placer, health);
-        retention = new RetentionPolicy(draft, committed.cuts(), nodes);
-        commitResolver = new CommitResolver(draft, builds, shards);
-        tentativeChanges = new TentativeChanges(draft, builds, sessions);
-        commands = new CommandExecutor(draft, committed.cuts(), builds, placer, sessions, tentativeChanges);
-        responses = new CommandResponses(draft, nodes, leases);
-        freshCuts = new FreshCutRounds(rpc, draft);
+        slowNodes = new SlowNodeDetector(uncommitted.metadata(), nodes);
+        duplicates = new DuplicateProcessDetector(uncommitted, nodes);
+        groups = new GroupTracker(uncommitted.metadata(), nodes);
+        sessions = new SessionResources(uncommitted, nodes);
+        DataflowPlacer placer = new DataflowPlacer(uncommitted, nodes, health);
+        BuildCoordinator builds = new BuildCoordinator(uncommitted, placer, health);
+        supervisor = new DataflowSupervisor(uncommitted, builds, placer, health);
+        retention = new RetentionPolicy(uncommitted, committed.cuts(), nodes);
+        commitResolver = new CommitResolver(uncommitted, builds, shards);
+        tentativeChanges = new TentativeChanges(uncommitted, builds, sessions);
+        commands = new CommandExecutor(uncommitted, committed.cuts(), builds, placer, sessions, tentativeChanges);
+        responses = new CommandResponses(uncommitted, nodes, leases);
+        freshCuts = new FreshCutRounds(rpc, uncommitted);
         queries = new StatusQueries(committed, nodes);
-        sequenceCheckpoints = new SequenceCheckpoints(endpoint, draft, committed);
+        sequenceCheckpoints = new SequenceCheckpoints(endpoint, uncommitted, committed);
         announceLeadership();
-        draft.schedule(TICK_NANOS, this::tick);
-        draft.schedule(BACKLOG_INTERVAL_NANOS, this::measureBacklog);
-        draft.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+        uncommitted.schedule(TICK_NANOS, this::tick);
+        uncommitted.schedule(BACKLOG_INTERVAL_NANOS, this::measureBacklog);
+        uncommitted.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
     }
 
     public void onRequest(Address sender, Message request, Consumer<Message> responder) {
@@ -154,7 +157,8 @@ public final class ControllerLeader {
                 responder.accept(
                         new ControllerMessage.RetryLater("the shard that knows whether the transaction committed"));
             case ControllerMessage.Execute(UUID requestId, long _, ControllerCommand command) -> {
-                draft.loop()
+                uncommitted
+                        .loop()
                         .taskTracker()
                         .runForOwner(
                                 new TaskOwner.ControllerRequest(requestId),
@@ -167,8 +171,8 @@ public final class ControllerLeader {
                 responder.accept(queries.fetchCuts(firstNumber, maxCount));
             case ControllerMessage.FetchSequenceCallCounts(List<Integer> sequenceIds) -> {
                 // A deposed leader, whose counters may be outdated, cannot commit this cut.
-                draft.requireCut();
-                draft.runAfterCommit(() -> responder.accept(queries.fetchSequenceCallCounts(sequenceIds)));
+                uncommitted.requireCut();
+                uncommitted.runAfterCommit(() -> responder.accept(queries.fetchSequenceCallCounts(sequenceIds)));
             }
             case ControllerMessage.FetchStatus _ -> responder.accept(queries.fetchStatus());
             default ->
@@ -178,8 +182,8 @@ public final class ControllerLeader {
 
     private boolean wouldBlockLoop(UUID requestId) {
         TaskOwner owner = new TaskOwner.ControllerRequest(requestId);
-        TaskTracker tracker = draft.loop().taskTracker();
-        return tracker.wasStuck(owner) || tracker.isBlockingPeer(owner, draft.loop()::nowNanos);
+        TaskTracker tracker = uncommitted.loop().taskTracker();
+        return tracker.wasStuck(owner) || tracker.isBlockingPeer(owner, uncommitted.loop()::nowNanos);
     }
 
     /** Handles the commit of this leader's oldest uncommitted proposal, after it was applied. */
@@ -187,28 +191,29 @@ public final class ControllerLeader {
         List<MetadataDelta> deltas = update.delta() == null ? List.of() : List.of(update.delta());
         publisher.publish(committed.metadata(), deltas, committed.cuts().latestCut(), 0);
         sequenceCheckpoints.onCommitted(update);
-        draft.onEntryCommitted();
+        uncommitted.onEntryCommitted();
     }
 
     public void close() {
-        draft.close();
+        uncommitted.close();
         freshCuts.close();
     }
 
     /** Pushes the new leader hint down the tree, so that no node has to time out first. */
     private void announceLeadership() {
-        LOG.info("Leading the controller from cut {}", draft.latestCut().number());
-        draft.metadata()
+        LOG.info("Leading the controller from cut {}", uncommitted.latestCut().number());
+        uncommitted
+                .metadata()
                 .putGroup(committed
                         .metadata()
                         .controller()
                         .withLeader(endpoint.address().nodeId()));
-        new RelayTree(draft.metadata().current()).listFirstLevel().forEach(publisher::subscribe);
+        new RelayTree(uncommitted.metadata().current()).listFirstLevel().forEach(publisher::subscribe);
     }
 
     private void onGroupReport(int nodeId, FeedMessage.GroupReport report) {
         if (report.clusterId() == committed.metadata().clusterId()) {
-            draft.recordCommits(report.commits());
+            uncommitted.recordCommits(report.commits());
             report.ledGroups().forEach(leadership -> groups.recordLeadership(nodeId, leadership));
             responses.sendReadyResponses();
         }
@@ -243,7 +248,7 @@ public final class ControllerLeader {
         leases.update();
         advanceCommands();
         freshCuts.answerExpiredRequests();
-        draft.schedule(TICK_NANOS, this::tick);
+        uncommitted.schedule(TICK_NANOS, this::tick);
     }
 
     private void runMaintenance() {
@@ -255,7 +260,7 @@ public final class ControllerLeader {
         tentativeChanges.releaseOrphanedTableLocks(commitResolver);
         supervisor.superviseDataflows();
         retention.advanceRetainedCut();
-        draft.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+        uncommitted.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
     }
 
     private void contactSilentNodes() {
@@ -271,12 +276,12 @@ public final class ControllerLeader {
     private void measureBacklog() {
         backlogMonitor.measure();
         cutMerger.updateSpans();
-        draft.recordViewLag(MILLISECONDS.toNanos(backlogMonitor.getCommonLagMillis()));
-        draft.schedule(BACKLOG_INTERVAL_NANOS, this::measureBacklog);
+        uncommitted.recordViewLag(MILLISECONDS.toNanos(backlogMonitor.getCommonLagMillis()));
+        uncommitted.schedule(BACKLOG_INTERVAL_NANOS, this::measureBacklog);
     }
 
     private void onJoin(Address sender, FeedMessage.Join join) {
-        ClusterNode registered = draft.metadata().findNode(sender.nodeId());
+        ClusterNode registered = uncommitted.metadata().findNode(sender.nodeId());
         if (registered == null
                 || registered.incarnation() == join.incarnation()
                 || registered.incarnation() == join.predecessor()) {
@@ -299,7 +304,7 @@ public final class ControllerLeader {
             endpoint.send(
                     Service.CLUSTER_FEED.addressOn(nodeId), new FeedMessage.JoinRefused(join.incarnation(), reason));
         } else if (nodes.register(join)) {
-            draft.runAfterCommit(() -> publisher.sendCompleteState(nodeId));
+            uncommitted.runAfterCommit(() -> publisher.sendCompleteState(nodeId));
         } else {
             LOG.warn(
                     "{} cannot join as node {}: a live node has that id",
@@ -316,11 +321,11 @@ public final class ControllerLeader {
         NodeDescriptor node = join.descriptor();
         if (join.clusterId() != 0
                 && node.storesReplicas()
-                && draft.metadata().findNode(node.nodeId()) == null
-                && join.historyNumber() < HistoryRestart.getHistoryNumber(committed.metadata())) {
+                && uncommitted.metadata().findNode(node.nodeId()) == null
+                && join.historyNumber() < CutChain.getHistoryNumber(committed.metadata())) {
             return HistoryRestart.describeOmittedNode(node.nodeId());
         }
-        int featureVersion = draft.metadata().catalog().featureVersion();
+        int featureVersion = uncommitted.metadata().catalog().featureVersion();
         VersionRange supported = join.descriptor().featureVersions();
         return supported.contains(featureVersion)
                 ? null

@@ -3,6 +3,8 @@ package io.lockstep.controller.leader;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.controller.feed.FeedMessage;
+import io.lockstep.controller.leader.state.NodeTracker;
+import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.protocol.cluster.ClusterNode;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,17 +29,17 @@ final class DuplicateProcessDetector {
     private record Overlap(long incarnation, long startNanos) {}
 
     private final Map<Integer, Overlap> overlapsByNodeId = new HashMap<>();
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final NodeTracker nodes;
 
-    DuplicateProcessDetector(Draft draft, NodeTracker nodes) {
-        this.draft = draft;
+    DuplicateProcessDetector(UncommittedState uncommitted, NodeTracker nodes) {
+        this.uncommitted = uncommitted;
         this.nodes = nodes;
     }
 
     Verdict classifyJoin(FeedMessage.Join join) {
         int nodeId = join.descriptor().nodeId();
-        ClusterNode registered = draft.metadata().findNode(nodeId);
+        ClusterNode registered = uncommitted.metadata().findNode(nodeId);
         if (join.clusterId() == 0
                 || registered == null
                 || registered.incarnation() == join.incarnation()
@@ -49,7 +51,7 @@ final class DuplicateProcessDetector {
                 || nodes.getSilenceNanos(nodeId) >= MIN_SILENCE_NANOS) {
             return Verdict.SUCCESSOR;
         }
-        long nowNanos = draft.loop().nowNanos();
+        long nowNanos = uncommitted.loop().nowNanos();
         Overlap overlap = overlapsByNodeId.get(nodeId);
         if (overlap == null || overlap.incarnation() != join.incarnation()) {
             overlap = new Overlap(join.incarnation(), nowNanos);

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.primitives.Longs;
 import io.lockstep.controller.feed.CommitList;
 import io.lockstep.controller.feed.FeedMessage;
+import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.GroupPlacement;
@@ -37,7 +38,7 @@ final class FreshCutRounds {
     private record Waiter(UUID requestId, long firstRound, long deadlineNanos, Consumer<Message> responder) {}
 
     private final RpcEndpoint rpc;
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final long[] confirmedRoundsByShard;
     private final List<Waiter> waiters = new ArrayList<>();
 
@@ -53,10 +54,10 @@ final class FreshCutRounds {
     /** The latest round for which every shard has confirmed, in it or in a later one. */
     private long confirmedRound;
 
-    FreshCutRounds(RpcEndpoint rpc, Draft draft) {
+    FreshCutRounds(RpcEndpoint rpc, UncommittedState uncommitted) {
         this.rpc = rpc;
-        this.draft = draft;
-        this.confirmedRoundsByShard = new long[draft.latestCut().shardCount()];
+        this.uncommitted = uncommitted;
+        this.confirmedRoundsByShard = new long[uncommitted.latestCut().shardCount()];
     }
 
     void addRequest(UUID requestId, Consumer<Message> responder) {
@@ -66,7 +67,7 @@ final class FreshCutRounds {
         }
         long firstRound = Objects.requireNonNullElse(firstRoundsByRequestId.remove(requestId), startedRound + 1);
         waiters.add(new Waiter(
-                requestId, firstRound, draft.loop().nowNanos() + CommandResponses.MAX_HOLD_NANOS, responder));
+                requestId, firstRound, uncommitted.loop().nowNanos() + CommandResponses.MAX_HOLD_NANOS, responder));
         requestedRound = Math.max(requestedRound, firstRound);
         if (firstRound <= confirmedRound) {
             answerConfirmedRequests();
@@ -77,7 +78,7 @@ final class FreshCutRounds {
 
     /** Tells the clients that have waited long which shard is missing, before their own attempts time out. */
     void answerExpiredRequests() {
-        long nowNanos = draft.loop().nowNanos();
+        long nowNanos = uncommitted.loop().nowNanos();
         for (Waiter waiter : removeWaiters(candidate -> nowNanos - candidate.deadlineNanos() > 0)) {
             firstRoundsByRequestId.put(waiter.requestId(), waiter.firstRound());
             if (firstRoundsByRequestId.size() > MAX_REQUEST_COUNT) {
@@ -100,7 +101,7 @@ final class FreshCutRounds {
         long round = requestedRound;
         startedRound = round;
         Set<Integer> leaderIds = new TreeSet<>();
-        for (GroupPlacement shard : draft.metadata().current().shards()) {
+        for (GroupPlacement shard : uncommitted.metadata().current().shards()) {
             if (confirmedRoundsByShard[shard.groupId()] < requestedRound
                     && shard.leaderId() != GroupPlacement.NO_LEADER) {
                 leaderIds.add(shard.leaderId());
@@ -114,7 +115,7 @@ final class FreshCutRounds {
                     response -> onConfirmed(round, ((FeedMessage.GroupReport) response).commits()),
                     () -> {});
         }
-        retryTimer = draft.loop().schedule(ROUND_RETRY_NANOS, this::endRound);
+        retryTimer = uncommitted.loop().schedule(ROUND_RETRY_NANOS, this::endRound);
     }
 
     private void endRound() {
@@ -128,7 +129,7 @@ final class FreshCutRounds {
     }
 
     private void onConfirmed(long round, CommitList commits) {
-        draft.recordCommits(commits);
+        uncommitted.recordCommits(commits);
         commits.forEach(commit ->
                 confirmedRoundsByShard[commit.shardId()] = Math.max(confirmedRoundsByShard[commit.shardId()], round));
         if (Longs.min(confirmedRoundsByShard) > confirmedRound) {
@@ -142,8 +143,8 @@ final class FreshCutRounds {
 
     private void answerConfirmedRequests() {
         long round = confirmedRound;
-        Message response = new ControllerMessage.Completed(draft.requireCoveringCut());
-        draft.runAfterCommit(() -> removeWaiters(waiter -> waiter.firstRound() <= round)
+        Message response = new ControllerMessage.Completed(uncommitted.requireCoveringCut());
+        uncommitted.runAfterCommit(() -> removeWaiters(waiter -> waiter.firstRound() <= round)
                 .forEach(waiter -> waiter.responder().accept(response)));
     }
 

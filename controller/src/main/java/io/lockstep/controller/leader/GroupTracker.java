@@ -1,6 +1,8 @@
 package io.lockstep.controller.leader;
 
 import io.lockstep.controller.feed.FeedMessage;
+import io.lockstep.controller.leader.state.MetadataEditor;
+import io.lockstep.controller.leader.state.NodeTracker;
 import io.lockstep.controller.placement.GroupPlanner;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.GroupPlacement;

@@ -3,7 +3,9 @@ package io.lockstep.controller.leader;
 import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.lockstep.controller.feed.ServingLease;
+import io.lockstep.controller.agent.ServingLease;
+import io.lockstep.controller.leader.state.NodeTracker;
+import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Role;
@@ -28,7 +30,7 @@ final class LeaseTracker {
     /** {@code cutNumber} is a cut whose metadata has the changes behind a node's exemption and {@code retiredVoteCount}. */
     private record MissedChanges(long incarnation, int retiredVoteCount, long cutNumber) {}
 
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final NodeTracker nodes;
     private final Deque<Expiry> pendingExpiries = new ArrayDeque<>();
 
@@ -49,15 +51,15 @@ final class LeaseTracker {
     private long lastDownCut;
     private boolean isSuspensionRequested;
 
-    LeaseTracker(Draft draft, NodeTracker nodes) {
-        this.draft = draft;
+    LeaseTracker(UncommittedState uncommitted, NodeTracker nodes) {
+        this.uncommitted = uncommitted;
         this.nodes = nodes;
         update();
     }
 
     /** Returns whether only live nodes can hold a lease without having {@code cutNumber}. */
     boolean haveOtherLeasesExpired(long cutNumber) {
-        ClusterMetadata metadata = draft.metadata().current();
+        ClusterMetadata metadata = uncommitted.metadata().current();
         return !ServingLease.isRequired(metadata)
                 || (Math.min(cutNumber, lastDownCut) <= expiredCut
                         && metadata.nodes().values().stream().noneMatch(ClusterNode::isLeaseExempt));
@@ -65,7 +67,7 @@ final class LeaseTracker {
 
     /** Returns the nodes that are down and may still serve, because they missed the upgrade, a removal or a replacement. */
     List<Integer> listOutdatedNodeIds() {
-        return draft.metadata().current().nodes().values().stream()
+        return uncommitted.metadata().current().nodes().values().stream()
                 .filter(node -> !node.isLive() && node.hasLeaseExceptions())
                 .map(ClusterNode::nodeId)
                 .toList();
@@ -76,22 +78,25 @@ final class LeaseTracker {
      * timeout and not after it.
      */
     void requestSuspensions() {
-        isSuspensionRequested = ServingLease.isRequired(draft.metadata().current());
+        isSuspensionRequested = ServingLease.isRequired(uncommitted.metadata().current());
     }
 
     /** Must run in the same task as each change of liveness, and periodically. */
     void update() {
-        draft.metadata().current().nodes().values().forEach(this::updateSuspension);
+        uncommitted.metadata().current().nodes().values().forEach(this::updateSuspension);
         isSuspensionRequested = false;
-        draft.metadata().current().nodes().values().forEach(this::recordExpiry);
-        draft.metadata().current().nodes().values().forEach(this::clearLeaseExceptions);
-        Collection<ClusterNode> allNodes = draft.metadata().current().nodes().values();
+        uncommitted.metadata().current().nodes().values().forEach(this::recordExpiry);
+        uncommitted.metadata().current().nodes().values().forEach(this::clearLeaseExceptions);
+        Collection<ClusterNode> allNodes =
+                uncommitted.metadata().current().nodes().values();
         allNodes.forEach(this::trackNode);
         lastDownCut = downCutsByAddress.values().stream().reduce(0L, Math::max);
-        joinCutsByNodeId.keySet().removeIf(nodeId -> draft.metadata().findNode(nodeId) == null);
-        suspensionCutsByNodeId.keySet().removeIf(nodeId -> draft.metadata().findNode(nodeId) == null);
-        missedChangesByNodeId.keySet().removeIf(nodeId -> draft.metadata().findNode(nodeId) == null);
-        long nowNanos = draft.loop().nowNanos();
+        joinCutsByNodeId.keySet().removeIf(nodeId -> uncommitted.metadata().findNode(nodeId) == null);
+        suspensionCutsByNodeId
+                .keySet()
+                .removeIf(nodeId -> uncommitted.metadata().findNode(nodeId) == null);
+        missedChangesByNodeId.keySet().removeIf(nodeId -> uncommitted.metadata().findNode(nodeId) == null);
+        long nowNanos = uncommitted.loop().nowNanos();
         while (!pendingExpiries.isEmpty() && nowNanos - pendingExpiries.getFirst().timeNanos >= 0) {
             expiredCut = Math.max(expiredCut, pendingExpiries.removeFirst().cutNumber);
         }
@@ -103,7 +108,7 @@ final class LeaseTracker {
         pendingExpiries.add(new Expiry(quorumCut, nowNanos + EXPIRY_DELAY_NANOS));
         for (ClusterNode node : shardNodes) {
             if (joinCutsByNodeId.getOrDefault(node.nodeId(), Long.MAX_VALUE) <= quorumCut) {
-                draft.metadata().putNode(node.withNew(false));
+                uncommitted.metadata().putNode(node.withNew(false));
             }
         }
     }
@@ -111,9 +116,9 @@ final class LeaseTracker {
     private void updateSuspension(ClusterNode node) {
         boolean isSilent = nodes.getSilenceNanos(node.nodeId()) > SUSPENSION_TIMEOUT_NANOS;
         if (isSilent && isSuspensionRequested && node.isLive() && !node.isStopped()) {
-            draft.metadata().putNode(node.withLeaseSuspended(true));
+            uncommitted.metadata().putNode(node.withLeaseSuspended(true));
         } else if (node.isLeaseSuspended() && !isSilent && nodes.getReportedCut(node.nodeId()) >= 0) {
-            draft.metadata().putNode(node.withLeaseSuspended(false));
+            uncommitted.metadata().putNode(node.withLeaseSuspended(false));
         }
     }
 
@@ -122,9 +127,9 @@ final class LeaseTracker {
         // Every majority that such a node can count tells it that it is down.
         if (!node.isLive()
                 && !node.isLeaseExempt()
-                && ServingLease.isRequired(draft.metadata().current())
+                && ServingLease.isRequired(uncommitted.metadata().current())
                 && downCutsByAddress.getOrDefault(node.descriptor().peerAddress(), Long.MAX_VALUE) <= expiredCut) {
-            draft.metadata().putNode(node.withLeaseExpired(true));
+            uncommitted.metadata().putNode(node.withLeaseExpired(true));
         }
     }
 
@@ -138,18 +143,18 @@ final class LeaseTracker {
         if (missed == null
                 || missed.incarnation != node.incarnation()
                 || missed.retiredVoteCount != node.retiredVoteCount()) {
-            missed = new MissedChanges(node.incarnation(), node.retiredVoteCount(), draft.requireCut());
+            missed = new MissedChanges(node.incarnation(), node.retiredVoteCount(), uncommitted.requireCut());
             missedChangesByNodeId.put(node.nodeId(), missed);
         }
         if (node.isStopped() || node.isLeaseExpired() || nodes.getReportedCut(node.nodeId()) >= missed.cutNumber) {
-            draft.metadata().putNode(node.withLeaseExceptions(false, 0));
+            uncommitted.metadata().putNode(node.withLeaseExceptions(false, 0));
             missedChangesByNodeId.remove(node.nodeId());
         }
     }
 
     private void trackNode(ClusterNode node) {
         if (node.isLeaseSuspended()) {
-            suspensionCutsByNodeId.computeIfAbsent(node.nodeId(), _ -> draft.requireCut());
+            suspensionCutsByNodeId.computeIfAbsent(node.nodeId(), _ -> uncommitted.requireCut());
         } else {
             suspensionCutsByNodeId.remove(node.nodeId());
         }
@@ -158,10 +163,10 @@ final class LeaseTracker {
         } else {
             downCutsByAddress.computeIfAbsent(
                     node.descriptor().peerAddress(),
-                    _ -> requireNonNullElseGet(suspensionCutsByNodeId.get(node.nodeId()), draft::requireCut));
+                    _ -> requireNonNullElseGet(suspensionCutsByNodeId.get(node.nodeId()), uncommitted::requireCut));
         }
         if (node.isNew()) {
-            joinCutsByNodeId.computeIfAbsent(node.nodeId(), _ -> draft.requireCut());
+            joinCutsByNodeId.computeIfAbsent(node.nodeId(), _ -> uncommitted.requireCut());
         } else {
             joinCutsByNodeId.remove(node.nodeId());
         }
@@ -188,6 +193,6 @@ final class LeaseTracker {
 
     /** A stopped process grants nothing, and its successor joins with every cut made so far. */
     private long getKnownCut(ClusterNode node) {
-        return node.isStopped() ? draft.latestCut().number() : nodes.getReportedCut(node.nodeId());
+        return node.isStopped() ? uncommitted.latestCut().number() : nodes.getReportedCut(node.nodeId());
     }
 }

@@ -2,11 +2,12 @@ package io.lockstep.controller.leader;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.controller.leader.state.UncommittedState;
+import io.lockstep.controller.recovery.HistoryRestart;
+import io.lockstep.controller.recovery.SequenceCheckpoint;
 import io.lockstep.controller.state.ControllerEntry;
+import io.lockstep.controller.state.ControllerRecord;
 import io.lockstep.controller.state.ControllerState;
-import io.lockstep.controller.state.HistoryRestart;
-import io.lockstep.controller.state.LedgerRecord;
-import io.lockstep.controller.state.SequenceCheckpoint;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.Endpoint;
@@ -24,21 +25,21 @@ final class SequenceCheckpoints {
 
     private final Map<Integer, Long> callCountsBySequenceId = new TreeMap<>();
     private final Endpoint endpoint;
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final ControllerState committed;
 
-    SequenceCheckpoints(Endpoint endpoint, Draft draft, ControllerState committed) {
+    SequenceCheckpoints(Endpoint endpoint, UncommittedState uncommitted, ControllerState committed) {
         this.endpoint = endpoint;
-        this.draft = draft;
+        this.uncommitted = uncommitted;
         this.committed = committed;
-        committed.ledger().list(LedgerRecord.Counter.class).forEach(this::updateCallCount);
+        committed.recordStore().list(ControllerRecord.Counter.class).forEach(this::updateCallCount);
         resendCheckpoint();
     }
 
     void onCommitted(ControllerEntry.Update update) {
         boolean hasChanged = false;
-        for (var change : update.ledgerChanges()) {
-            if (change.value() instanceof LedgerRecord.Counter counter) {
+        for (var change : update.recordChanges()) {
+            if (change.value() instanceof ControllerRecord.Counter counter) {
                 hasChanged |= change.removed()
                         ? callCountsBySequenceId.remove(counter.key()) != null
                         : updateCallCount(counter);
@@ -50,7 +51,7 @@ final class SequenceCheckpoints {
     }
 
     /** Returns whether {@code counter} has been reset, or has advanced far enough to be sent. */
-    private boolean updateCallCount(LedgerRecord.Counter counter) {
+    private boolean updateCallCount(ControllerRecord.Counter counter) {
         Sequence sequence = committed.metadata().catalog().findSequence(counter.key());
         long sentCount = callCountsBySequenceId.getOrDefault(counter.key(), 0L);
         if (sequence == null) {
@@ -67,7 +68,7 @@ final class SequenceCheckpoints {
 
     private void resendCheckpoint() {
         sendCheckpoint();
-        draft.schedule(RESEND_INTERVAL_NANOS, this::resendCheckpoint);
+        uncommitted.schedule(RESEND_INTERVAL_NANOS, this::resendCheckpoint);
     }
 
     private void sendCheckpoint() {

@@ -3,9 +3,11 @@ package io.lockstep.controller.leader;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lockstep.controller.state.LedgerRecord.AdvisoryLock;
-import io.lockstep.controller.state.LedgerRecord.ChangeFeed;
-import io.lockstep.controller.state.LedgerRecord.Session;
+import io.lockstep.controller.leader.state.NodeTracker;
+import io.lockstep.controller.leader.state.UncommittedState;
+import io.lockstep.controller.state.ControllerRecord.AdvisoryLock;
+import io.lockstep.controller.state.ControllerRecord.ChangeFeed;
+import io.lockstep.controller.state.ControllerRecord.Session;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -21,25 +23,25 @@ final class SessionResources {
     private static final int MAX_LOCKS = 10_000;
     private static final int MAX_CHANGE_FEEDS = 64;
 
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final NodeTracker nodes;
 
     /** A node can request a lock before its first heartbeat after a partition, so the timeout starts at the grant. */
     private final Map<AdvisoryLock, Long> recentGrantNanos = new HashMap<>();
 
-    SessionResources(Draft draft, NodeTracker nodes) {
-        this.draft = draft;
+    SessionResources(UncommittedState uncommitted, NodeTracker nodes) {
+        this.uncommitted = uncommitted;
         this.nodes = nodes;
     }
 
     /** Requires that the request came from the registered process of {@code nodeId}. */
     Session identifySession(int nodeId, long sessionId) {
-        ClusterNode node = requireNonNull(draft.metadata().findNode(nodeId));
+        ClusterNode node = requireNonNull(uncommitted.metadata().findNode(nodeId));
         return new Session(nodeId, node.incarnation(), sessionId);
     }
 
     boolean tryLock(AdvisoryLock requested) {
-        List<AdvisoryLock> locks = draft.ledger().list(AdvisoryLock.class);
+        List<AdvisoryLock> locks = uncommitted.recordStore().list(AdvisoryLock.class);
         for (AdvisoryLock held : locks) {
             if (held.name().equals(requested.name())
                     && !held.owner().equals(requested.owner())
@@ -48,41 +50,43 @@ final class SessionResources {
             }
         }
         checkLimit(locks.size(), MAX_LOCKS, "advisory locks");
-        draft.put(requested);
+        uncommitted.put(requested);
         if (nodes.getSilenceNanos(requested.owner().nodeId()) > MAX_UNRECORDED_SILENCE_NANOS) {
-            recentGrantNanos.put(requested, draft.loop().nowNanos());
+            recentGrantNanos.put(requested, uncommitted.loop().nowNanos());
         }
         return true;
     }
 
     long openChangeFeed(Session owner, LongSupplier dataflowStarter) {
-        checkLimit(draft.ledger().list(ChangeFeed.class).size(), MAX_CHANGE_FEEDS, "change feeds");
+        checkLimit(uncommitted.recordStore().list(ChangeFeed.class).size(), MAX_CHANGE_FEEDS, "change feeds");
         long dataflowId = dataflowStarter.getAsLong();
-        draft.put(new ChangeFeed(dataflowId, owner));
+        uncommitted.put(new ChangeFeed(dataflowId, owner));
         return dataflowId;
     }
 
     void closeChangeFeed(ChangeFeed feed) {
-        if (feed.equals(draft.ledger().find(ChangeFeed.class, feed.key()))) {
-            draft.remove(feed);
-            draft.metadata().removeDataflow(feed.key());
+        if (feed.equals(uncommitted.recordStore().find(ChangeFeed.class, feed.key()))) {
+            uncommitted.remove(feed);
+            uncommitted.metadata().removeDataflow(feed.key());
         }
     }
 
     void closeChangeFeeds(Session owner) {
-        draft.ledger().list(ChangeFeed.class).stream()
+        uncommitted.recordStore().list(ChangeFeed.class).stream()
                 .filter(feed -> feed.owner().equals(owner))
                 .forEach(this::closeChangeFeed);
     }
 
     void releaseOrphans() {
-        recentGrantNanos.values().removeIf(grantNanos -> draft.loop().nowNanos() - grantNanos > OWNER_TIMEOUT_NANOS);
-        for (AdvisoryLock lock : draft.ledger().list(AdvisoryLock.class)) {
+        recentGrantNanos
+                .values()
+                .removeIf(grantNanos -> uncommitted.loop().nowNanos() - grantNanos > OWNER_TIMEOUT_NANOS);
+        for (AdvisoryLock lock : uncommitted.recordStore().list(AdvisoryLock.class)) {
             if (isOrphaned(lock.owner()) && !(recentGrantNanos.containsKey(lock) && isRegistered(lock.owner()))) {
-                draft.remove(lock);
+                uncommitted.remove(lock);
             }
         }
-        for (ChangeFeed feed : draft.ledger().list(ChangeFeed.class)) {
+        for (ChangeFeed feed : uncommitted.recordStore().list(ChangeFeed.class)) {
             if (isOrphaned(feed.owner())) {
                 closeChangeFeed(feed);
             }

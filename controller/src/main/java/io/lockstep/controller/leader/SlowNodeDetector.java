@@ -8,6 +8,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.lockstep.controller.leader.state.MetadataEditor;
+import io.lockstep.controller.leader.state.NodeTracker;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Role;
 import java.util.Comparator;

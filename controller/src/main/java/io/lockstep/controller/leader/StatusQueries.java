@@ -1,7 +1,8 @@
 package io.lockstep.controller.leader;
 
+import io.lockstep.controller.leader.state.NodeTracker;
+import io.lockstep.controller.state.ControllerRecord;
 import io.lockstep.controller.state.ControllerState;
-import io.lockstep.controller.state.LedgerRecord;
 import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterStatus;
@@ -47,7 +48,7 @@ final class StatusQueries {
                             .map(id -> (catalog.findSequence(id) == null ? restored : catalog).getSequence(id))
                             .mapToLong(sequence -> getCounterValue(sequence.id()))
                             .toArray(),
-                    getCounterValue(LedgerRecord.Counter.SEQUENCE_RESETS));
+                    getCounterValue(ControllerRecord.Counter.SEQUENCE_RESETS));
         } catch (SqlException e) {
             return new ControllerMessage.Failed(e.error());
         }
@@ -61,14 +62,14 @@ final class StatusQueries {
                         .forEach(progress -> replicas.add(describeReplica(node.nodeId(), progress)));
             }
         }
-        List<AuditRecord> audits = committed.ledger().list(LedgerRecord.Audit.class).stream()
-                .map(LedgerRecord.Audit::key)
+        List<AuditRecord> audits = committed.recordStore().list(ControllerRecord.Audit.class).stream()
+                .map(ControllerRecord.Audit::key)
                 .toList();
         return new ClusterStatus(replicas, audits);
     }
 
     private long getCounterValue(int counterId) {
-        LedgerRecord.Counter counter = committed.ledger().find(LedgerRecord.Counter.class, counterId);
+        ControllerRecord.Counter counter = committed.recordStore().find(ControllerRecord.Counter.class, counterId);
         return counter == null ? 0 : counter.nextValue();
     }
 

@@ -2,6 +2,7 @@ package io.lockstep.controller.leader;
 
 import com.google.common.primitives.Ints;
 import io.lockstep.controller.leader.dataflow.PartitionLimits;
+import io.lockstep.controller.leader.state.MetadataEditor;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterSettings;

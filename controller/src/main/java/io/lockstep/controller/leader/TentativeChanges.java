@@ -1,9 +1,10 @@
 package io.lockstep.controller.leader;
 
 import io.lockstep.controller.leader.dataflow.BuildCoordinator;
-import io.lockstep.controller.state.LedgerRecord;
-import io.lockstep.controller.state.LedgerRecord.Outcome;
-import io.lockstep.controller.state.LedgerRecord.TentativeChange;
+import io.lockstep.controller.leader.state.UncommittedState;
+import io.lockstep.controller.state.ControllerRecord;
+import io.lockstep.controller.state.ControllerRecord.Outcome;
+import io.lockstep.controller.state.ControllerRecord.TentativeChange;
 import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -24,18 +25,18 @@ import org.slf4j.LoggerFactory;
 final class TentativeChanges {
     private static final Logger LOG = LoggerFactory.getLogger(TentativeChanges.class);
 
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final BuildCoordinator builds;
     private final SessionResources sessions;
 
-    TentativeChanges(Draft draft, BuildCoordinator builds, SessionResources sessions) {
-        this.draft = draft;
+    TentativeChanges(UncommittedState uncommitted, BuildCoordinator builds, SessionResources sessions) {
+        this.uncommitted = uncommitted;
         this.builds = builds;
         this.sessions = sessions;
     }
 
     void startChange(int nodeId, UUID changeId, ControllerCommand.ChangeCatalogTentatively request) {
-        Catalog before = draft.metadata().catalog();
+        Catalog before = uncommitted.metadata().catalog();
         Catalog after = before.apply(request.change());
         Set<Integer> changedIds = after.listChangedIds(before);
         TentativeChange change = new TentativeChange(
@@ -45,34 +46,35 @@ final class TentativeChanges {
                 after.retainRelations(changedIds));
         builds.startChange(changeId, request.change(), request.preconditions());
         if (!hasFailed(changeId)) {
-            draft.put(change);
+            uncommitted.put(change);
         }
     }
 
     void confirmChange(UUID changeId) {
-        TentativeChange change = draft.ledger().find(TentativeChange.class, changeId);
+        TentativeChange change = uncommitted.recordStore().find(TentativeChange.class, changeId);
         if (change == null) {
             throw new SqlException(
                     SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
                     "the new constraints were removed, because this node was unreachable while it checked them");
         }
-        draft.remove(change);
+        uncommitted.remove(change);
     }
 
     /** Starts the reversal, and leaves its outcome under {@code requestId}. */
     void revertChange(UUID requestId, UUID changeId) {
         boolean hasTakenEffect =
-                draft.ledger().find(LedgerRecord.Build.class, changeId) == null && !hasFailed(changeId);
-        TentativeChange change = draft.ledger().find(TentativeChange.class, changeId);
+                uncommitted.recordStore().find(ControllerRecord.Build.class, changeId) == null && !hasFailed(changeId);
+        TentativeChange change = uncommitted.recordStore().find(TentativeChange.class, changeId);
         boolean isComplete = true;
         if (change != null && hasTakenEffect) {
             isComplete = startUndo(requestId, change);
         } else {
             builds.cancel(changeId);
-            draft.recordOutcome(new Outcome(requestId, draft.latestCut().number(), null, null));
+            uncommitted.recordOutcome(
+                    new Outcome(requestId, uncommitted.latestCut().number(), null, null));
         }
         if (change != null) {
-            draft.remove(change);
+            uncommitted.remove(change);
         }
         if (!isComplete) {
             throw new SqlException(
@@ -81,7 +83,7 @@ final class TentativeChanges {
     }
 
     void revertOrphans() {
-        for (TentativeChange change : draft.ledger().list(TentativeChange.class)) {
+        for (TentativeChange change : uncommitted.recordStore().list(TentativeChange.class)) {
             if (sessions.isOrphaned(change.owner())) {
                 LOG.warn(
                         "Reverting a schema change whose constraints node {} did not finish checking",
@@ -96,13 +98,13 @@ final class TentativeChanges {
     }
 
     void releaseOrphanedTableLocks(CommitResolver commitResolver) {
-        for (TableLock lock : draft.metadata().catalog().tableLocks()) {
+        for (TableLock lock : uncommitted.metadata().catalog().tableLocks()) {
             CatalogChange release = lock.undo() == null
                     ? new CatalogChange.UnlockTables(lock.ownerId())
                     : new CatalogChange.RevertProvisional(lock.ownerId());
-            if (sessions.isOrphaned(new LedgerRecord.Session(lock.nodeId(), lock.incarnation(), 0))
+            if (sessions.isOrphaned(new ControllerRecord.Session(lock.nodeId(), lock.incarnation(), 0))
                     && commitResolver.tryResolve(lock.ownerId())
-                    && draft.ledger().list(LedgerRecord.Build.class).stream()
+                    && uncommitted.recordStore().list(ControllerRecord.Build.class).stream()
                             .noneMatch(build -> release.equals(build.change()))) {
                 try {
                     builds.startChange(createRequestId(), release);
@@ -114,13 +116,13 @@ final class TentativeChanges {
     }
 
     private boolean hasFailed(UUID changeId) {
-        Outcome outcome = draft.ledger().find(Outcome.class, changeId);
+        Outcome outcome = uncommitted.recordStore().find(Outcome.class, changeId);
         return outcome != null && outcome.error() != null;
     }
 
     /** Returns false if it removes only the constraints, because the rest is irreversible or others may have used it. */
     private boolean startUndo(UUID requestId, TentativeChange change) {
-        Catalog current = draft.metadata().catalog();
+        Catalog current = uncommitted.metadata().catalog();
         if (CatalogUndo.isReversible(change.before(), change.after())) {
             try {
                 builds.startChange(
@@ -138,6 +140,8 @@ final class TentativeChanges {
     }
 
     private UUID createRequestId() {
-        return new UUID(draft.loop().random().nextLong(), draft.loop().random().nextLong());
+        return new UUID(
+                uncommitted.loop().random().nextLong(),
+                uncommitted.loop().random().nextLong());
     }
 }

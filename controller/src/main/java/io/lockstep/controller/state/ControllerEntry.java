@@ -17,9 +17,9 @@ public sealed interface ControllerEntry {
      *
      * @param cuts no cut or the next one, in {@link CutCodec} format
      */
-    record Update(@Nullable MetadataDelta delta, List<Ledger.Change> ledgerChanges, byte[] cuts)
+    record Update(@Nullable MetadataDelta delta, List<RecordStore.Change> recordChanges, byte[] cuts)
             implements ControllerEntry {}
 
-    /** Replaces the whole state; see {@link HistoryRestart}. The chain restarts at {@code metadata.retainedCut()}. */
-    record RestartHistory(ClusterMetadata metadata, List<LedgerRecord> records) implements ControllerEntry {}
+    /** Replaces the whole state in a forced recovery. The chain restarts at {@code metadata.retainedCut()}. */
+    record RestartHistory(ClusterMetadata metadata, List<ControllerRecord> records) implements ControllerEntry {}
 }

@@ -13,7 +13,7 @@ import java.util.List;
 public record ControllerSnapshot(
         LogPosition position,
         ClusterMetadata metadata,
-        List<LedgerRecord> records,
+        List<ControllerRecord> records,
         List<ControllerMessage.Cuts> cutBlocks) {
     ControllerSnapshot withCutBlocks(List<ControllerMessage.Cuts> blocks) {
         return new ControllerSnapshot(position, metadata, records, blocks);

@@ -8,19 +8,19 @@ import java.util.List;
 
 /** The committed state of a cluster that has been created. */
 public final class ControllerState {
-    private final Ledger ledger;
+    private final RecordStore recordStore;
     private final CutChain cuts;
     private ClusterMetadata metadata;
 
     public ControllerState(ControllerSnapshot snapshot) {
         metadata = snapshot.metadata();
-        ledger = new Ledger(snapshot.records());
+        recordStore = new RecordStore(snapshot.records());
         cuts = new CutChain(snapshot.cutBlocks());
     }
 
-    public ControllerState(ClusterMetadata initialMetadata, List<LedgerRecord> records) {
+    public ControllerState(ClusterMetadata initialMetadata, List<ControllerRecord> records) {
         metadata = initialMetadata;
-        ledger = new Ledger(records);
+        recordStore = new RecordStore(records);
         cuts = new CutChain(List.of(ControllerMessage.Cuts.encode(List.of(metadata.retainedCut()))));
     }
 
@@ -28,8 +28,8 @@ public final class ControllerState {
         return metadata;
     }
 
-    public Ledger ledger() {
-        return ledger;
+    public RecordStore recordStore() {
+        return recordStore;
     }
 
     public CutChain cuts() {
@@ -40,12 +40,12 @@ public final class ControllerState {
         if (update.delta() != null) {
             metadata = update.delta().applyTo(metadata);
         }
-        update.ledgerChanges().forEach(ledger::apply);
+        update.recordChanges().forEach(recordStore::apply);
         CutCodec.decode(cuts.latestCut(), update.cuts()).forEach(cuts::append);
         cuts.trim(metadata.retainedCut().number());
     }
 
     public ControllerSnapshot createSnapshot(LogPosition position) {
-        return new ControllerSnapshot(position, metadata, ledger.listAll(), cuts.listBlocks());
+        return new ControllerSnapshot(position, metadata, recordStore.listAll(), cuts.listBlocks());
     }
 }

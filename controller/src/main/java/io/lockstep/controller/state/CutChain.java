@@ -2,6 +2,7 @@ package io.lockstep.controller.state;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ControllerMessage.Cuts;
 import io.lockstep.protocol.cluster.Cut;
 import java.util.ArrayList;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** The retained cuts: immutable encoded blocks that are identical on every replica, then a decoded tail. */
 public final class CutChain {
     static final int BLOCK_CUT_COUNT = 1024;
+
+    /** A forced recovery continues at a multiple of this. It is a multiple of the block size, and over a year of cuts. */
+    public static final long CUTS_PER_HISTORY = 1L << 36;
 
     /** About 40 minutes of cuts at full load. */
     private static final long MAX_BLOCK_BYTES = 64 << 20;
@@ -26,6 +30,11 @@ public final class CutChain {
     CutChain(List<Cuts> storedBlocks) {
         storedBlocks.subList(0, storedBlocks.size() - 1).forEach(this::addBlock);
         tail = new ArrayList<>(storedBlocks.getLast().decode());
+    }
+
+    /** Returns a number that only a forced recovery changes, and that each one increases. */
+    public static long getHistoryNumber(ClusterMetadata metadata) {
+        return metadata.retainedCut().number() / CUTS_PER_HISTORY;
     }
 
     public Cut latestCut() {

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import io.lockstep.controller.leader.dataflow.CatalogUpgrade;
 import io.lockstep.controller.leader.dataflow.MissingDataflows;
+import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.state.ControllerEntry;
+import io.lockstep.controller.state.ControllerRecord;
 import io.lockstep.controller.state.ControllerState;
-import io.lockstep.controller.state.LedgerRecord;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Cut;
@@ -69,7 +70,7 @@ class CatalogUpgradeTest {
     @Test
     void pendingChangeIsCompletedAndItsViewBuiltLater() {
         int viewId = catalog.nextId();
-        LedgerRecord.Build build = new LedgerRecord.Build(
+        ControllerRecord.Build build = new ControllerRecord.Build(
                 new UUID(0, 1),
                 bindChange("CREATE MATERIALIZED VIEW v AS SELECT id FROM t"),
                 viewId,
@@ -81,7 +82,7 @@ class CatalogUpgradeTest {
 
         ControllerState upgraded = upgrade(List.of(build));
 
-        assertThat(upgraded.ledger().list(LedgerRecord.Build.class)).isEmpty();
+        assertThat(upgraded.recordStore().list(ControllerRecord.Build.class)).isEmpty();
         assertThat(MissingDataflows.listIndexIds(upgraded.metadata())).containsExactly(viewId);
     }
 
@@ -130,15 +131,16 @@ class CatalogUpgradeTest {
         return dataflowId;
     }
 
-    private ControllerState upgrade(List<LedgerRecord> records) {
+    private ControllerState upgrade(List<ControllerRecord> records) {
         GroupPlacement controller = GroupPlacement.create(GroupPlacement.CONTROLLER_GROUP_ID, List.of(0));
         ControllerState state = new ControllerState(
                 new ClusterMetadata(
                         1, 1, ClusterSettings.DEFAULT, catalog, Map.of(), controller, List.of(), dataflows, cut),
                 records);
         List<ControllerEntry> log = new ArrayList<>();
-        Draft draft = new Draft(simulation.node(0).start().loop(0), /* replication= */ null, state, log::add);
-        new CatalogUpgrade(state.metadata(), state.ledger()).applyTo(draft);
+        UncommittedState uncommitted =
+                new UncommittedState(simulation.node(0).start().loop(0), /* replication= */ null, state, log::add);
+        new CatalogUpgrade(state.metadata(), state.recordStore()).applyTo(uncommitted);
         simulation.runFor(Duration.ofSeconds(1));
         state.apply((ControllerEntry.Update)
                 ControllerEntry.CODEC.decode(ControllerEntry.CODEC.encode(Iterables.getOnlyElement(log))));

@@ -75,7 +75,7 @@ class ControllerSnapshotTest {
     private void assertRestoresState(ControllerSnapshot copy) {
         ControllerState restored = new ControllerState(copy);
         assertThat(copy.position()).isEqualTo(POSITION);
-        assertThat(restored.ledger().listAll()).containsExactly(new LedgerRecord.Counter(7, 42));
+        assertThat(restored.recordStore().listAll()).containsExactly(new ControllerRecord.Counter(7, 42));
         Codec<Cut> codec = Codec.of(Cut.class);
         for (Cut expected : cuts) {
             assertThat(codec.encode(requireNonNull(restored.cuts().findCut(expected.number()))))
@@ -97,7 +97,7 @@ class ControllerSnapshotTest {
                         List.of(),
                         Map.of(),
                         cuts.getFirst()),
-                List.of(new LedgerRecord.Counter(7, 42)));
+                List.of(new ControllerRecord.Counter(7, 42)));
         while (cuts.size() < 10_000) {
             Cut previous = cuts.getLast();
             Cut cut = new Cut(

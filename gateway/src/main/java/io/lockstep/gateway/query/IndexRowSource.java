@@ -55,7 +55,7 @@ final class IndexRowSource implements RowSource {
     private final long rowLimitPerRange;
 
     /** A small result is held until every range has answered, so that the query can restart if its cut has expired. */
-    private final ByteWriter heldRows = new ByteWriter(INITIAL_PAGE_BYTES);
+    private final ByteWriter rowBuffer = new ByteWriter(INITIAL_PAGE_BYTES);
 
     private int heldPageCount;
     private boolean isStarted;
@@ -128,16 +128,16 @@ final class IndexRowSource implements RowSource {
             request.fail(e.error());
             return;
         }
-        List<Object[]> rows = PackedRows.decodeLazily(heldRows.toByteArray(), RowCodec::decode);
-        heldRows.resetAndTrim(WideRowMemory.MAX_NARROW_ROW_BYTES);
+        List<Object[]> rows = PackedRows.decodeLazily(rowBuffer.toByteArray(), RowCodec::decode);
+        rowBuffer.resetAndTrim(WideRowMemory.MAX_NARROW_ROW_BYTES);
         heldPageCount = 0;
         request.deliverPage(new RowPage(rows, cursors.isEmpty()));
     }
 
-    /** Moves pages into {@link #heldRows}. Returns false if it continues later. */
+    /** Moves pages into {@link #rowBuffer}. Returns false if it continues later. */
     private boolean collectPages() {
         int pageCount = 0;
-        while (!cursors.isEmpty() && heldPageCount < MAX_HELD_PAGES && heldRows.size() < MAX_HELD_BYTES) {
+        while (!cursors.isEmpty() && heldPageCount < MAX_HELD_PAGES && rowBuffer.size() < MAX_HELD_BYTES) {
             if (++pageCount > MAX_PAGES_PER_TASK) {
                 session.lane().loop().execute(this::deliverPage);
                 return false;
@@ -185,7 +185,7 @@ final class IndexRowSource implements RowSource {
             this.range = range;
         }
 
-        /** Appends the next page to {@link #heldRows}, or returns null if that has to wait for {@link #startRead}. */
+        /** Appends the next page to {@link #rowBuffer}, or returns null if that has to wait for {@link #startRead}. */
         @Nullable
         Page takePage() {
             if (isAwaitingMemory) {
@@ -197,17 +197,17 @@ final class IndexRowSource implements RowSource {
                 }
                 return null;
             }
-            int offset = heldRows.size();
-            Page page = startedRead == null ? read.tryRead(createRequest(), heldRows) : startedRead.resultNow();
-            if (page != null && !tryAdmitPage(heldRows.size() - offset)) {
-                byte[] earlierRows = Arrays.copyOf(heldRows.array(), offset);
-                heldRows.resetAndTrim(MAX_HELD_BYTES);
-                heldRows.writeBytes(earlierRows);
+            int offset = rowBuffer.size();
+            Page page = startedRead == null ? read.tryRead(createRequest(), rowBuffer) : startedRead.resultNow();
+            if (page != null && !tryAdmitPage(rowBuffer.size() - offset)) {
+                byte[] earlierRows = Arrays.copyOf(rowBuffer.array(), offset);
+                rowBuffer.resetAndTrim(MAX_HELD_BYTES);
+                rowBuffer.writeBytes(earlierRows);
                 return null;
             }
             if (page != null) {
-                heldRows.writeBytes(page.rows());
-                int pageBytes = heldRows.size() - offset;
+                rowBuffer.writeBytes(page.rows());
+                int pageBytes = rowBuffer.size() - offset;
                 takenBytes += pageBytes <= MAX_NARROW_PAGE_BYTES ? pageBytes : 0;
                 continuation = page.next();
                 startedRead = null;

@@ -37,7 +37,7 @@ final class Pager {
     private @Nullable ReadRequest nextRequest;
     private @Nullable Cancellable pin;
     private long rowCount;
-    private final List<byte[]> heldRows = new ArrayList<>();
+    private final List<byte[]> rowBuffer = new ArrayList<>();
     private int heldBytes;
     private boolean hasWrittenRows;
     private long pageStartNanos;
@@ -55,7 +55,7 @@ final class Pager {
         }
         return Futures.repeatWhile(() -> nextRequest != null, this::sendNextPage)
                 .whenComplete((_, _) -> {
-                    releaseHeldRows();
+                    releaseBufferedRows();
                     if (pin != null) {
                         pin.cancel();
                     }
@@ -141,24 +141,24 @@ final class Pager {
             return false;
         }
         if (rows.length > 0) {
-            heldRows.add(rows);
+            rowBuffer.add(rows);
             heldBytes += rows.length;
         }
         return true;
     }
 
     private void writeRows(byte[] rows) {
-        heldRows.forEach(held -> session.output().writeBytes(held));
-        releaseHeldRows();
+        rowBuffer.forEach(held -> session.output().writeBytes(held));
+        releaseBufferedRows();
         hasWrittenRows = true;
         session.recordProgress();
         session.connection().memory().checkRoom(rows.length, "a page of the result");
         session.connection().output().appendMessages(rows, rows.length);
     }
 
-    private void releaseHeldRows() {
+    private void releaseBufferedRows() {
         session.connection().memory().release(heldBytes);
-        heldRows.clear();
+        rowBuffer.clear();
         heldBytes = 0;
     }
 }

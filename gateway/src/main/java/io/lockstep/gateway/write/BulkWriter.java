@@ -7,7 +7,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits a stream of rows in batches that do not divide a shard key value. A small input is grouped as {@link HeldRows},
+ * Commits a stream of rows in batches that do not divide a shard key value. A small input is grouped as {@link BulkRowBuffer},
  * and a larger one that can repeat a value by a {@link RowSorter}.
  */
 final class BulkWriter {
@@ -18,7 +18,7 @@ final class BulkWriter {
     private final BatchQueue batches;
     private final int batchBytes;
     private final boolean needsSort;
-    private @Nullable HeldRows heldRows;
+    private @Nullable BulkRowBuffer rowBuffer;
     private @Nullable RowSorter sorter;
 
     BulkWriter(Session session, PreparedWrite write, byte[] parameters) {
@@ -27,9 +27,10 @@ final class BulkWriter {
         this.batchBytes = session.lane().resources().tuning().bulkBatchBytes();
         this.needsSort = write.canRepeatShardKey();
         // A restore fills an empty cluster, and starts over if it fails.
-        this.heldRows = write.isRestore()
+        this.rowBuffer = write.isRestore()
                 ? null
-                : new HeldRows(session.lane().cluster().metadata().shardCount(), MAX_BUFFERED_BATCH_COUNT * batchBytes);
+                : new BulkRowBuffer(
+                        session.lane().cluster().metadata().shardCount(), MAX_BUFFERED_BATCH_COUNT * batchBytes);
     }
 
     long committedRowCount() {
@@ -38,7 +39,7 @@ final class BulkWriter {
 
     /** Wait for the result before adding the next row. The caller may reuse {@code row} at once. */
     LoopFuture<Void> addRow(byte[] shardKey, byte[] row, int offset, int length) {
-        HeldRows firstRows = heldRows;
+        BulkRowBuffer firstRows = rowBuffer;
         if (firstRows == null) {
             return sorter == null
                     ? batches.addRow(shardKey, row, offset, length)
@@ -50,23 +51,23 @@ final class BulkWriter {
             return LoopFuture.DONE;
         }
         if (!needsSort) {
-            batchHeldRows();
+            batchBufferedRows();
             return batches.addRow(shardKey, row, offset, length);
         }
         RowSorter newSorter = new RowSorter(session);
         sorter = newSorter;
-        heldRows = null;
+        rowBuffer = null;
         byte[] copy = Arrays.copyOfRange(row, offset, offset + length);
         return firstRows.moveRowsTo(newSorter).thenCompose(_ -> newSorter.addRow(shardKey, copy, 0, length));
     }
 
     /** Returns the size of the rows in the session's memory that have been added and not answered. */
     long pendingBytes() {
-        return batches.getPendingBytes() + (heldRows == null ? 0 : heldRows.sizeBytes());
+        return batches.getPendingBytes() + (rowBuffer == null ? 0 : rowBuffer.sizeBytes());
     }
 
     LoopFuture<Void> finish() {
-        batchHeldRows();
+        batchBufferedRows();
         return sorter == null
                 ? batches.flush()
                 : new ValueAssembler(session, batches, MAX_BUFFERED_BATCH_COUNT * batchBytes).commitRows(sorter);
@@ -79,10 +80,10 @@ final class BulkWriter {
         return batches.abort(cause);
     }
 
-    private void batchHeldRows() {
-        if (heldRows != null) {
-            batches.addBatches(heldRows.createBatches(batchBytes));
-            heldRows = null;
+    private void batchBufferedRows() {
+        if (rowBuffer != null) {
+            batches.addBatches(rowBuffer.createBatches(batchBytes));
+            rowBuffer = null;
         }
     }
 }

@@ -15,7 +15,7 @@ final class Follower {
     private final RaftLog log;
     private int leaderId = ReplicatedGroup.NO_LEADER;
     private int silentTicks;
-    private int excusedTicks;
+    private int graceTicks;
     private long verifiedIndex;
     private long acknowledgedIndex;
     private long refusedIndex;
@@ -45,8 +45,8 @@ final class Follower {
         if (leaderId == ReplicatedGroup.NO_LEADER) {
             return true;
         }
-        if (excusedTicks < RaftTiming.MAX_EXCUSED_TICKS && state.listener.isReceivingSlowly(leaderId)) {
-            excusedTicks++;
+        if (graceTicks < RaftTiming.MAX_GRACE_TICKS && state.listener.isReceivingSlowly(leaderId)) {
+            graceTicks++;
             // The leader would otherwise step down for lack of responses.
             sendAcknowledgement();
             return false;
@@ -78,7 +78,7 @@ final class Follower {
     void onAppend(int senderId, Append append, boolean isElectable) {
         leaderId = senderId;
         silentTicks = 0;
-        excusedTicks = 0;
+        graceTicks = 0;
         electable = isElectable;
         if (firstReportedCommitIndex == Long.MAX_VALUE) {
             firstReportedCommitIndex = append.commitIndex();

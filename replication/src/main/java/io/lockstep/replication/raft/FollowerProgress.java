@@ -47,7 +47,7 @@ final class FollowerProgress {
     private long readRound;
     private long acknowledgedReadRound;
     private long silentTicks;
-    private int excusedTicks;
+    private int graceTicks;
     private long commitIndexAtLastTick;
     private long caughtUpIndex;
     private DiskHealth diskHealth = DiskHealth.MODERATE;
@@ -101,8 +101,8 @@ final class FollowerProgress {
     }
 
     void tick() {
-        if (excusedTicks < RaftTiming.MAX_EXCUSED_TICKS && state.listener.isReceivingSlowly(nodeId)) {
-            excusedTicks++;
+        if (graceTicks < RaftTiming.MAX_GRACE_TICKS && state.listener.isReceivingSlowly(nodeId)) {
+            graceTicks++;
         } else {
             silentTicks++;
         }
@@ -151,7 +151,7 @@ final class FollowerProgress {
                 state,
                 accepted);
         silentTicks = 0;
-        excusedTicks = 0;
+        graceTicks = 0;
         electable = accepted.electable();
         diskHealth = Objects.requireNonNullElse(accepted.diskHealth(), DiskHealth.MODERATE);
         acknowledgedReadRound = Math.max(acknowledgedReadRound, accepted.readRound());

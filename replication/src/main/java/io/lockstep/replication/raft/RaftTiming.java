@@ -20,7 +20,7 @@ public final class RaftTiming {
     static final int DISK_STALL_TICKS = 50;
 
     /** How much of a peer's silence a slow message from its node can excuse. That message may be another group's. */
-    static final int MAX_EXCUSED_TICKS = 300;
+    static final int MAX_GRACE_TICKS = 300;
 
     static final int TRANSFER_TICKS = 5;
 

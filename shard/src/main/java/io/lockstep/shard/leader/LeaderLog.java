@@ -127,7 +127,7 @@ final class LeaderLog {
 
     /** Runs {@code task} on another thread, and then {@code onFinished} on the loop, even after {@link #close}. */
     void readOffLoop(ActiveRequest request, RowTask task, Runnable onFinished) {
-        FrozenRows frozen = rows.freeze();
+        RowSnapshot frozen = rows.freeze();
         services.offLoopCounter.increment();
         services.offLoopRequestCount++;
         services.store.statementReads().submit(() -> tryRunAndClose(task, frozen), isWithinBudget -> {
@@ -164,7 +164,7 @@ final class LeaderLog {
     }
 
     /** Returns false, and leaves {@code frozen} open, if the task exceeds the work budget of a blocking thread. */
-    private static boolean tryRunAndClose(RowTask task, FrozenRows frozen) {
+    private static boolean tryRunAndClose(RowTask task, RowSnapshot frozen) {
         boolean isWithinBudget =
                 WorkMeter.tryWithinBudget(WorkMeter.BLOCKING_BUDGET_UNITS, () -> task.run(frozen)) != null;
         if (isWithinBudget) {

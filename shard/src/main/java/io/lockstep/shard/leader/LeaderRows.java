@@ -22,7 +22,7 @@ final class LeaderRows implements RowReader {
     private final int shardId;
     private final StateStore store;
     private final ReadBudget budget;
-    private final LongSupplier maxKnownRowsBytes;
+    private final LongSupplier maxParentKeyCacheBytes;
     private final TableKeyFilters keyFilters;
     private final UnwrittenChanges unwrittenChanges;
 
@@ -35,7 +35,7 @@ final class LeaderRows implements RowReader {
     private final RowChangeCursor change;
     private final RowKey changedKey;
     private final ByteSlice row;
-    private @Nullable KnownRows knownRows;
+    private @Nullable ParentKeyCache parentKeyCache;
 
     /** Temporaries that the leaders of a lane share, so that they stay in the CPU cache. */
     record Scratch(RowChangeCursor change, RowKey key, ByteSlice row, IntArrayList keyHashes) {
@@ -54,7 +54,7 @@ final class LeaderRows implements RowReader {
         this.shardId = state.shardId();
         this.store = services.store.data();
         this.budget = services.readBudget;
-        this.maxKnownRowsBytes = services::getKnownRowsBytesPerLeader;
+        this.maxParentKeyCacheBytes = services::getParentKeyCacheBytesPerLeader;
         this.keyFilters = new TableKeyFilters(state.shardId(), services, this::freeze);
         this.unwrittenChanges = state.unwrittenChanges();
         this.cache = services.rowCache;
@@ -105,11 +105,11 @@ final class LeaderRows implements RowReader {
         budget.finishRead();
     }
 
-    FrozenRows freeze() {
-        if (knownRows == null) {
-            knownRows = new KnownRows(maxKnownRowsBytes.getAsLong());
+    RowSnapshot freeze() {
+        if (parentKeyCache == null) {
+            parentKeyCache = new ParentKeyCache(maxParentKeyCacheBytes.getAsLong());
         }
-        return new FrozenRows(listUnwrittenChanges(), keyFilters.coverage(), knownRows, store.openSnapshot());
+        return new RowSnapshot(listUnwrittenChanges(), keyFilters.coverage(), parentKeyCache, store.openSnapshot());
     }
 
     private List<ChangeView> listUnwrittenChanges() {
@@ -135,7 +135,7 @@ final class LeaderRows implements RowReader {
                 keyFilters.onInserted(changedKey);
             }
             if (!change.hasAfter()) {
-                knownRows = null;
+                parentKeyCache = null;
             }
         }
         keyFilters.flushInsertions();

@@ -77,7 +77,7 @@ public final class LeaderServices {
     private final List<Execution> spareExecutions = new ArrayList<>();
     private final List<WriteSet> spareWriteSets = new ArrayList<>();
 
-    /** Active requests get a third of {@code memoryBytes}. The key filter and the caches of rows, references, results and {@link KnownRows} each get a sixth. */
+    /** Active requests get a third of {@code memoryBytes}. The key filter and the caches of rows, references, results and {@link ParentKeyCache} each get a sixth. */
     public LeaderServices(
             NodeRuntime runtime,
             Endpoint endpoint,
@@ -111,7 +111,7 @@ public final class LeaderServices {
         this.offLoopCounter = runtime.metrics().counter("lockstep.shard.off.loop.requests");
     }
 
-    long getKnownRowsBytesPerLeader() {
+    long getParentKeyCacheBytesPerLeader() {
         return memoryBytes / 6 / Math.max(1, leaderCount);
     }
 

@@ -51,12 +51,12 @@ final class TableKeyFilters {
 
     private final int shardId;
     private final LeaderServices services;
-    private final Supplier<FrozenRows> freezer;
+    private final Supplier<RowSnapshot> freezer;
     private final Int2ObjectMap<TableState> incompleteTables = new Int2ObjectOpenHashMap<>();
     private final IntArrayList insertedHashes;
     private Coverage coverage;
 
-    TableKeyFilters(int shardId, LeaderServices services, Supplier<FrozenRows> freezer) {
+    TableKeyFilters(int shardId, LeaderServices services, Supplier<RowSnapshot> freezer) {
         this.shardId = shardId;
         this.services = services;
         this.freezer = freezer;
@@ -117,7 +117,7 @@ final class TableKeyFilters {
         // If the tables do not fit, their scans fill one filter after another.
         long maxKeyCount = table.insertionCount
                 * Math.ceilDiv(MAX_SCANNED_ROWS_PER_INSERTION, LongMath.saturatedPow(4, services.fullFilterCount));
-        FrozenRows frozen = freezer.get();
+        RowSnapshot frozen = freezer.get();
         services.store
                 .filterReads()
                 .submitLong(

@@ -2,7 +2,7 @@ package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lockstep.controller.ClusterBootstrap;
+import io.lockstep.controller.agent.ClusterBootstrap;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.simulation.SeedRunner;
 import io.lockstep.simulation.SimulatedNode;

@@ -10,7 +10,7 @@ import io.lockstep.runtime.codec.Codec;
 import io.lockstep.storage.block.BlockSnapshot;
 import io.lockstep.view.table.BlockSource;
 import io.lockstep.view.table.IndexTables;
-import io.lockstep.view.table.ReleasedBlocks;
+import io.lockstep.view.table.LegacyBlockConverter;
 import io.lockstep.view.table.TableManifest;
 import java.io.IOException;
 import java.util.Arrays;
@@ -28,7 +28,7 @@ public record Checkpoint(int formatVersion, StreamPosition position, long nextDi
     /** Also covers the format of the blocks. A replica discards stored state of an unknown version. */
     static final int FORMAT_VERSION = 5;
 
-    /** Written by 0.3.0, with no overflow table, vacuum bits or pending changes. {@link ReleasedBlocks} converts its blocks. */
+    /** Written by 0.3.0, with no overflow table, vacuum bits or pending changes. {@link LegacyBlockConverter} converts its blocks. */
     private static final int INLINE_FORMAT_VERSION = 3;
 
     private static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class);
@@ -62,7 +62,7 @@ public record Checkpoint(int formatVersion, StreamPosition position, long nextDi
             return this;
         }
         checkState(
-                !ReleasedBlocks.hasWideRow(tables, blocks),
+                !LegacyBlockConverter.hasWideRow(tables, blocks),
                 "view checkpoint of format version %s has wide rows",
                 formatVersion);
         Stream<TableManifest> upgraded = tables.stream()

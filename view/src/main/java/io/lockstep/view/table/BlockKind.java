@@ -46,6 +46,6 @@ record BlockKind(Arena.Pool pool, int entryCount, int minSplitBytes, int memberC
     }
 
     byte[] upgradeBlock(byte[] storedBlock) {
-        return needsUpgrade(storedBlock) ? ReleasedBlocks.convertBlock(storedBlock, memberCount) : storedBlock;
+        return needsUpgrade(storedBlock) ? LegacyBlockConverter.convertBlock(storedBlock, memberCount) : storedBlock;
     }
 }

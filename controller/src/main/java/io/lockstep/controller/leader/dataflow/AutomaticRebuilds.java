@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.math.LongMath;
-import io.lockstep.controller.leader.Draft;
-import io.lockstep.controller.state.LedgerRecord;
+import io.lockstep.controller.leader.state.UncommittedState;
+import io.lockstep.controller.state.ControllerRecord;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -54,21 +54,21 @@ final class AutomaticRebuilds {
     /** By index, so that the backoff also applies when each new dataflow fails soon after its activation. */
     private final Map<Integer, Attempt> attemptsByIndexId = new TreeMap<>();
 
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final BuildCoordinator builds;
     private final ConditionTimer backoffTimer;
     private long upNodeCount;
 
-    AutomaticRebuilds(Draft draft, BuildCoordinator builds) {
-        this.draft = draft;
+    AutomaticRebuilds(UncommittedState uncommitted, BuildCoordinator builds) {
+        this.uncommitted = uncommitted;
         this.builds = builds;
-        this.backoffTimer = new ConditionTimer(draft);
+        this.backoffTimer = new ConditionTimer(uncommitted);
     }
 
     /** Expires old attempts, and ends every backoff when a node comes up, which may have removed its cause. */
     void updateAttempts() {
-        ClusterMetadata metadata = draft.metadata().current();
-        long nowNanos = draft.loop().nowNanos();
+        ClusterMetadata metadata = uncommitted.metadata().current();
+        long nowNanos = uncommitted.loop().nowNanos();
         attemptsByIndexId
                 .values()
                 .removeIf(attempt -> !metadata.dataflows().containsKey(attempt.dataflowId())
@@ -76,7 +76,7 @@ final class AutomaticRebuilds {
         for (Attempt attempt : attemptsByIndexId.values()) {
             if (attempt.cause() == Cause.SLOW_STEP
                     && nowNanos - attempt.startNanos() > attempt.timeoutNanos()
-                    && draft.ledger().find(LedgerRecord.Build.class, attempt.buildId()) != null) {
+                    && uncommitted.recordStore().find(ControllerRecord.Build.class, attempt.buildId()) != null) {
                 builds.cancel(attempt.buildId());
             }
         }
@@ -107,7 +107,7 @@ final class AutomaticRebuilds {
                         builds.startIndexRebuild(List.of(dataflow.indexId())),
                         dataflow.id(),
                         cause,
-                        draft.loop().nowNanos(),
+                        uncommitted.loop().nowNanos(),
                         previous != null
                                         && previous.cause() == Cause.SLOW_STEP
                                         && previous.dataflowId() == dataflow.id()

@@ -1,6 +1,6 @@
 package io.lockstep.controller.leader.dataflow;
 
-import io.lockstep.controller.leader.Draft;
+import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.ViewBacklog;
@@ -28,7 +28,7 @@ public final class BacklogMonitor {
     private static final int MAX_DESCRIBED_FAILURE_COUNT = 16;
 
     private final FlatJoinCache flatJoins = new FlatJoinCache();
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final CutChain cuts;
     private final DataflowHealth health;
     private final DataflowWorklist worklist;
@@ -39,11 +39,11 @@ public final class BacklogMonitor {
     private ViewBacklog backlog = ViewBacklog.EMPTY;
     private long commonLagMillis;
 
-    public BacklogMonitor(Draft draft, CutChain cuts, DataflowHealth health) {
-        this.draft = draft;
+    public BacklogMonitor(UncommittedState uncommitted, CutChain cuts, DataflowHealth health) {
+        this.uncommitted = uncommitted;
         this.cuts = cuts;
         this.health = health;
-        this.worklist = new DataflowWorklist(draft);
+        this.worklist = new DataflowWorklist(uncommitted);
     }
 
     public ViewBacklog backlog() {
@@ -80,15 +80,15 @@ public final class BacklogMonitor {
         }
         lastAdvances = advances;
         commonLagMillis = advances.isEmpty() ? 0 : minLagMillis;
-        backlog =
-                new ViewBacklog(cuts.latestCut().number(), draft.loop().wallClockMicros(), entries, collectFailures());
+        backlog = new ViewBacklog(
+                cuts.latestCut().number(), uncommitted.loop().wallClockMicros(), entries, collectFailures());
     }
 
     private Map<Long, SqlError> collectFailures() {
         Map<Long, SqlError> failures = new LinkedHashMap<>();
         Set<Integer> failedIndexIds = new HashSet<>();
         for (long dataflowId : new TreeSet<>(health.listDataflowsWithFailures())) {
-            Dataflow dataflow = draft.metadata().dataflows().get(dataflowId);
+            Dataflow dataflow = uncommitted.metadata().dataflows().get(dataflowId);
             SqlError failure = dataflow != null && dataflow.state() == Dataflow.State.ACTIVE
                     ? DataflowHealth.findFailure(health.assessAll(dataflow))
                     : null;

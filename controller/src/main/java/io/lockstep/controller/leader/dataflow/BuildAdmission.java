@@ -1,7 +1,7 @@
 package io.lockstep.controller.leader.dataflow;
 
-import io.lockstep.controller.leader.Draft;
-import io.lockstep.controller.state.LedgerRecord.Build;
+import io.lockstep.controller.leader.state.UncommittedState;
+import io.lockstep.controller.state.ControllerRecord.Build;
 import io.lockstep.protocol.cluster.Dataflow;
 
 /**
@@ -16,18 +16,18 @@ final class BuildAdmission {
     /** Other builds can take any time, and an index is unreadable until its repair has finished. */
     private static final int RESERVED_REPAIR_COUNT = 2;
 
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final DataflowHealth health;
 
-    BuildAdmission(Draft draft, DataflowHealth health) {
-        this.draft = draft;
+    BuildAdmission(UncommittedState uncommitted, DataflowHealth health) {
+        this.uncommitted = uncommitted;
         this.health = health;
     }
 
     /** Returns how many further dataflows {@code build} may start now. */
     int countAdmissibleDataflows(Build build) {
         int ownCount = countScanningDataflows(build);
-        int otherCount = draft.ledger().list(Build.class).stream()
+        int otherCount = uncommitted.recordStore().list(Build.class).stream()
                 .filter(other -> !other.key().equals(build.key()))
                 .mapToInt(this::countScanningDataflows)
                 .sum();
@@ -36,7 +36,10 @@ final class BuildAdmission {
     }
 
     boolean admitsAutomaticRebuild() {
-        return draft.ledger().list(Build.class).stream().filter(this::isRepair).count() < MAX_SHARE;
+        return uncommitted.recordStore().list(Build.class).stream()
+                        .filter(this::isRepair)
+                        .count()
+                < MAX_SHARE;
     }
 
     /** Returns whether {@code build} only rebuilds, and one of its indexes has no dataflow that keeps up. */
@@ -45,8 +48,8 @@ final class BuildAdmission {
     }
 
     private boolean hasHealthyDataflow(int indexId) {
-        int relationId = DataflowSpec.getRelationId(draft.metadata().catalog(), indexId);
-        return draft.metadata().dataflows().listByRelation(relationId).stream()
+        int relationId = DataflowSpec.getRelationId(uncommitted.metadata().catalog(), indexId);
+        return uncommitted.metadata().dataflows().listByRelation(relationId).stream()
                 .filter(dataflow -> dataflow.indexId() == indexId && dataflow.state() == Dataflow.State.ACTIVE)
                 .anyMatch(dataflow ->
                         health.assessAll(dataflow).stream().allMatch(partition -> partition.caughtUpCount() > 0));
@@ -55,7 +58,7 @@ final class BuildAdmission {
     private int countScanningDataflows(Build build) {
         int count = 0;
         for (long dataflowId : build.dataflowIds()) {
-            count += health.assessViews(draft.metadata().getDataflow(dataflowId), 0).stream()
+            count += health.assessViews(uncommitted.metadata().getDataflow(dataflowId), 0).stream()
                             .anyMatch(partition -> partition.initializedCount() == 0)
                     ? 1
                     : 0;

@@ -5,11 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import io.lockstep.controller.leader.Draft;
-import io.lockstep.controller.leader.MetadataEditor;
-import io.lockstep.controller.state.LedgerRecord;
-import io.lockstep.controller.state.LedgerRecord.Build;
-import io.lockstep.controller.state.LedgerRecord.Outcome;
+import io.lockstep.controller.leader.state.MetadataEditor;
+import io.lockstep.controller.leader.state.UncommittedState;
+import io.lockstep.controller.state.ControllerRecord;
+import io.lockstep.controller.state.ControllerRecord.Build;
+import io.lockstep.controller.state.ControllerRecord.Outcome;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.protocol.cluster.ReplicaFailures;
@@ -63,7 +63,7 @@ public final class BuildCoordinator {
     private final Map<UUID, BuildPlan> plans = new HashMap<>();
     private final Map<UUID, Long> rollbackDeadlinesNanos = new HashMap<>();
     private final Set<Integer> deferredIndexIds = new TreeSet<>();
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final MetadataEditor metadata;
     private final DataflowPlacer placer;
     private final DataflowHealth health;
@@ -71,14 +71,14 @@ public final class BuildCoordinator {
     private final BuildAdmission admission;
     private final ConditionTimer readableTimer;
 
-    public BuildCoordinator(Draft draft, DataflowPlacer placer, DataflowHealth health) {
-        this.draft = draft;
-        this.metadata = draft.metadata();
+    public BuildCoordinator(UncommittedState uncommitted, DataflowPlacer placer, DataflowHealth health) {
+        this.uncommitted = uncommitted;
+        this.metadata = uncommitted.metadata();
         this.placer = placer;
         this.health = health;
-        this.limits = new CatalogLimits(draft);
-        this.admission = new BuildAdmission(draft, health);
-        this.readableTimer = new ConditionTimer(draft);
+        this.limits = new CatalogLimits(uncommitted);
+        this.admission = new BuildAdmission(uncommitted, health);
+        this.readableTimer = new ConditionTimer(uncommitted);
     }
 
     /** Throws if the nodes have no memory for the plan of another change feed over {@code relationId}. */
@@ -98,7 +98,10 @@ public final class BuildCoordinator {
         } else if (change instanceof CatalogChange.PrepareProvisional preparation) {
             checkNotReverting(preparation.ownerId());
         } else if (change instanceof CatalogChange.Provisional provisional
-                && draft.ledger().find(Outcome.class, provisional.lock().ownerId()) != null) {
+                && uncommitted
+                                .recordStore()
+                                .find(Outcome.class, provisional.lock().ownerId())
+                        != null) {
             throw new SqlException(CatalogChange.Provisional.REVERTED);
         }
         Catalog catalog = metadata.catalog();
@@ -133,14 +136,14 @@ public final class BuildCoordinator {
 
     /** Cancels a request that has no outcome yet, even one that has not arrived. */
     public void cancel(UUID requestId) {
-        if (draft.ledger().find(Outcome.class, requestId) == null
-                && !draft.history().isEvicted(requestId)) {
+        if (uncommitted.recordStore().find(Outcome.class, requestId) == null
+                && !uncommitted.history().isEvicted(requestId)) {
             abort(requestId, new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
         }
     }
 
     public void advanceBuilds() {
-        draft.ledger().list(Build.class).forEach(this::advanceBuild);
+        uncommitted.recordStore().list(Build.class).forEach(this::advanceBuild);
     }
 
     /** Returns the indexes that rollbacks have restored without a dataflow since the last call. */
@@ -156,8 +159,9 @@ public final class BuildCoordinator {
 
     /** Rebuilds {@code indexIds}, and returns the id of the build. */
     UUID startIndexRebuild(List<Integer> indexIds) {
-        UUID requestId =
-                new UUID(draft.loop().random().nextLong(), draft.loop().random().nextLong());
+        UUID requestId = new UUID(
+                uncommitted.loop().random().nextLong(),
+                uncommitted.loop().random().nextLong());
         advanceBuild(new Build(requestId, null, 0, indexIds, List.of(), 0, null));
         return requestId;
     }
@@ -186,7 +190,7 @@ public final class BuildCoordinator {
         metadata.removeDataflow(dataflowId);
         List<Long> remainingIds =
                 build.dataflowIds().stream().filter(id -> id != dataflowId).toList();
-        draft.put(build.withDataflows(remainingIds, build.restartCount() + 1));
+        uncommitted.put(build.withDataflows(remainingIds, build.restartCount() + 1));
     }
 
     /**
@@ -210,7 +214,7 @@ public final class BuildCoordinator {
     }
 
     private void checkBuildLimit() {
-        if (draft.ledger().list(Build.class).size() >= MAX_BUILDS) {
+        if (uncommitted.recordStore().list(Build.class).size() >= MAX_BUILDS) {
             throw new SqlException(SqlState.INSUFFICIENT_RESOURCES, MAX_BUILDS + " builds are already running");
         }
     }
@@ -243,7 +247,8 @@ public final class BuildCoordinator {
         } catch (SqlException e) {
             if (build.isRollback()) {
                 restoreDefinitions(
-                        Objects.requireNonNullElse(draft.ledger().find(Build.class, build.key()), build), _ -> false);
+                        Objects.requireNonNullElse(uncommitted.recordStore().find(Build.class, build.key()), build),
+                        _ -> false);
             } else {
                 abort(build.key(), e.error());
             }
@@ -251,7 +256,7 @@ public final class BuildCoordinator {
     }
 
     private boolean hasRollbackTimedOut(Build build) {
-        long nowNanos = draft.loop().nowNanos();
+        long nowNanos = uncommitted.loop().nowNanos();
         return build.isRollback()
                 && !EMPTY_ROLLBACK.equals(build.change())
                 && nowNanos
@@ -271,7 +276,7 @@ public final class BuildCoordinator {
                     .map(DataflowSpec::indexId)
                     .toList();
             plans.remove(rollback.key());
-            draft.put(new Build(
+            uncommitted.put(new Build(
                     rollback.key(), EMPTY_ROLLBACK, catalog.nextId(), awaitedIds, rollback.dataflowIds(), 0, null));
         } catch (SqlException e) {
             abort(rollback.key(), e.error());
@@ -307,7 +312,7 @@ public final class BuildCoordinator {
         admitted.forEach(
                 spec -> spec.checkPlannable(metadata.current().settings().viewPartitions()));
         List<Long> dataflowIds = new ArrayList<>(build.dataflowIds());
-        admitted.forEach(spec -> dataflowIds.add(placer.startDataflow(spec, draft.latestCut())));
+        admitted.forEach(spec -> dataflowIds.add(placer.startDataflow(spec, uncommitted.latestCut())));
         storeBuild(build, dataflowIds);
     }
 
@@ -323,8 +328,8 @@ public final class BuildCoordinator {
 
     private Build storeBuild(Build build, List<Long> dataflowIds) {
         Build updated = build.withDataflows(dataflowIds, build.restartCount());
-        if (!updated.equals(draft.ledger().find(Build.class, build.key()))) {
-            draft.put(updated);
+        if (!updated.equals(uncommitted.recordStore().find(Build.class, build.key()))) {
+            uncommitted.put(updated);
         }
         return updated;
     }
@@ -335,7 +340,7 @@ public final class BuildCoordinator {
             // The lock would prevent the removal of a constraint whose check fails.
             TableLock lock = requireNonNull(
                     changed.findProvisionalLock(provisional.lock().ownerId()));
-            if (draft.ledger().list(LedgerRecord.TentativeChange.class).stream()
+            if (uncommitted.recordStore().list(ControllerRecord.TentativeChange.class).stream()
                     .anyMatch(tentative -> lock.tableIds().stream().anyMatch(tentative::altersTable))) {
                 throw new SqlException(TableLock.CONFLICT);
             }
@@ -348,7 +353,7 @@ public final class BuildCoordinator {
     }
 
     private void abortUpgrade() {
-        for (Build build : draft.ledger().list(Build.class)) {
+        for (Build build : uncommitted.recordStore().list(Build.class)) {
             if (build.change() instanceof CatalogChange.Upgrade) {
                 abort(build.key(), FeatureUpgrades.INTERRUPTED);
             }
@@ -358,7 +363,7 @@ public final class BuildCoordinator {
     /** A rollback that waits for its dataflows has already found that the transaction has no commit point. */
     private void checkNotReverting(UUID ownerId) {
         CatalogChange rollback = new CatalogChange.RevertProvisional(ownerId);
-        if (draft.ledger().list(Build.class).stream().anyMatch(build -> rollback.equals(build.change()))) {
+        if (uncommitted.recordStore().list(Build.class).stream().anyMatch(build -> rollback.equals(build.change()))) {
             throw new SqlException(CatalogChange.Provisional.REVERTED);
         }
     }
@@ -368,7 +373,7 @@ public final class BuildCoordinator {
         if (metadata.catalog().findProvisionalLock(ownerId) == null) {
             cancel(ownerId);
         }
-        for (Build build : draft.ledger().list(Build.class)) {
+        for (Build build : uncommitted.recordStore().list(Build.class)) {
             if (build.change() instanceof CatalogChange.Provisional provisional
                     && provisional.lock().ownerId().equals(ownerId)) {
                 cancel(build.key());
@@ -378,7 +383,7 @@ public final class BuildCoordinator {
 
     /** Once others may write, an undo would discard their rows, and a pending change would take a lock that nobody releases. */
     private void resolveBuildsBeforeUnlock(UUID ownerId) {
-        for (Build build : draft.ledger().list(Build.class)) {
+        for (Build build : uncommitted.recordStore().list(Build.class)) {
             if (build.isRollback() && ChangePreconditions.requireLock(ownerId).equals(build.preconditions())) {
                 restoreDefinitions(build, _ -> true);
             } else if (build.change() instanceof CatalogChange.Batch batch && UndoValidator.isOwnedBy(batch, ownerId)) {
@@ -410,7 +415,7 @@ public final class BuildCoordinator {
     private void activate(Build build, BuildPlan plan) {
         Catalog previous = metadata.catalog();
         Catalog catalog = computeNextCatalog(build);
-        long cutNumber = draft.requireCut();
+        long cutNumber = uncommitted.requireCut();
         if (build.change() instanceof CatalogChange.ConfirmProvisional(UUID ownerId)) {
             hideUnconfirmedCuts(previous, ownerId, cutNumber);
         }
@@ -434,7 +439,7 @@ public final class BuildCoordinator {
 
     private void publishCatalog(Catalog catalog, BuildPlan plan) {
         Catalog previous = metadata.catalog();
-        long cutNumber = draft.requireCut();
+        long cutNumber = uncommitted.requireCut();
         plan.obsoleteDataflowIds()
                 .forEach(id -> metadata.putDataflow(metadata.getDataflow(id).retireAt(cutNumber)));
         removeUnusedCounters(previous, catalog, catalog.listChangedIds(previous));
@@ -448,7 +453,7 @@ public final class BuildCoordinator {
                 Lists.transform(catalog.retainRelations(changedIds).listRetained(Catalog::sequences), Sequence::id));
         for (Sequence sequence : previous.retainRelations(changedIds).listRetained(Catalog::sequences)) {
             if (catalog.findSequence(sequence.id()) == null && !retainedIds.contains(sequence.id())) {
-                draft.remove(new LedgerRecord.Counter(sequence.id(), 0));
+                uncommitted.remove(new ControllerRecord.Counter(sequence.id(), 0));
             }
         }
     }
@@ -467,25 +472,26 @@ public final class BuildCoordinator {
     }
 
     private void abort(UUID requestId, SqlError error) {
-        Build build = draft.ledger().find(Build.class, requestId);
+        Build build = uncommitted.recordStore().find(Build.class, requestId);
         if (build != null) {
             build.dataflowIds().forEach(metadata::removeDataflow);
         }
         // Once the outcome is evicted, a remaining record would be reverted as if the change had taken effect.
-        LedgerRecord.TentativeChange tentative = draft.ledger().find(LedgerRecord.TentativeChange.class, requestId);
+        ControllerRecord.TentativeChange tentative =
+                uncommitted.recordStore().find(ControllerRecord.TentativeChange.class, requestId);
         if (tentative != null) {
-            draft.remove(tentative);
+            uncommitted.remove(tentative);
         }
         finish(new Outcome(requestId, 0, error, null));
     }
 
     private void finish(Outcome outcome) {
-        Build build = draft.ledger().find(Build.class, outcome.key());
+        Build build = uncommitted.recordStore().find(Build.class, outcome.key());
         if (build != null) {
-            draft.remove(build);
+            uncommitted.remove(build);
         }
         plans.remove(outcome.key());
         rollbackDeadlinesNanos.remove(outcome.key());
-        draft.recordOutcome(outcome);
+        uncommitted.recordOutcome(outcome);
     }
 }

@@ -1,9 +1,9 @@
 package io.lockstep.controller.leader.dataflow;
 
 import com.google.common.base.Suppliers;
-import io.lockstep.controller.leader.Draft;
-import io.lockstep.controller.leader.MetadataEditor;
-import io.lockstep.controller.state.LedgerRecord.Build;
+import io.lockstep.controller.leader.state.MetadataEditor;
+import io.lockstep.controller.leader.state.UncommittedState;
+import io.lockstep.controller.state.ControllerRecord.Build;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.Role;
@@ -75,7 +75,7 @@ final class CatalogLimits {
         }
     }
 
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final MetadataEditor metadata;
     /** The size when this leadership started. Another thread measures it, usually long before the first schema change. */
     private final Supplier<Size> initialSize;
@@ -87,13 +87,13 @@ final class CatalogLimits {
     private Size recordedGrowth = Size.EMPTY;
     private Map<UUID, Size> growthByBuildId = Map.of();
 
-    CatalogLimits(Draft draft) {
-        this.draft = draft;
-        metadata = draft.metadata();
+    CatalogLimits(UncommittedState uncommitted) {
+        this.uncommitted = uncommitted;
+        metadata = uncommitted.metadata();
         Catalog initial = metadata.catalog();
         currentSizes = new DefinitionSizes(initial);
         initialSize = Suppliers.memoize(() -> measureCatalog(initial));
-        draft.loop().runBlocking(initialSize::get, _ -> {}, _ -> {});
+        uncommitted.loop().runBlocking(initialSize::get, _ -> {}, _ -> {});
     }
 
     /** Checks a successor of the current catalog. One that is already above a limit may always shrink. */
@@ -200,7 +200,7 @@ final class CatalogLimits {
     private Size computeReservedSize() {
         Map<UUID, Size> previous = growthByBuildId;
         growthByBuildId = new HashMap<>();
-        for (Build build : draft.ledger().list(Build.class)) {
+        for (Build build : uncommitted.recordStore().list(Build.class)) {
             growthByBuildId.put(
                     build.key(), Objects.requireNonNullElseGet(previous.get(build.key()), () -> measureBuild(build)));
         }

@@ -1,10 +1,10 @@
 package io.lockstep.controller.leader.dataflow;
 
-import io.lockstep.controller.leader.Draft;
-import io.lockstep.controller.state.Ledger;
-import io.lockstep.controller.state.LedgerRecord;
-import io.lockstep.controller.state.LedgerRecord.Build;
-import io.lockstep.controller.state.LedgerRecord.TentativeChange;
+import io.lockstep.controller.leader.state.UncommittedState;
+import io.lockstep.controller.state.ControllerRecord;
+import io.lockstep.controller.state.ControllerRecord.Build;
+import io.lockstep.controller.state.ControllerRecord.TentativeChange;
+import io.lockstep.controller.state.RecordStore;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
@@ -38,14 +38,14 @@ public final class CatalogUpgrade {
     private final Map<UUID, SqlError> errorsByBuildId = new HashMap<>();
 
     /** Plans the upgrade, which takes too long for an event loop. */
-    public CatalogUpgrade(ClusterMetadata metadata, Ledger ledger) {
-        Catalog stored = completeBuilds(metadata.catalog(), ledger.list(Build.class));
+    public CatalogUpgrade(ClusterMetadata metadata, RecordStore recordStore) {
+        Catalog stored = completeBuilds(metadata.catalog(), recordStore.list(Build.class));
         catalog = CatalogRebinder.rebindCatalog(stored, FeatureVersion.OLDEST, ViewQueryValidator::validate)
                 .withVersion(stored.version() + 1);
         outdatedDataflows = metadata.dataflows().values().stream()
                 .filter(dataflow -> !isCurrent(dataflow, stored.featureVersion()))
                 .toList();
-        tentativeChanges = ledger.list(TentativeChange.class).stream()
+        tentativeChanges = recordStore.list(TentativeChange.class).stream()
                 .map(change -> new TentativeChange(
                         change.key(),
                         change.owner(),
@@ -61,23 +61,23 @@ public final class CatalogUpgrade {
                 || !metadata.dataflows().values().stream().allMatch(CatalogUpgrade::hasSupportedState);
     }
 
-    public void applyTo(Draft draft) {
+    public void applyTo(UncommittedState uncommitted) {
         LOG.info("Upgrading the catalog to feature version {}", catalog.featureVersion());
         InvalidDefinition.listAll(catalog).forEach(definition -> LOG.error("{}", definition.message()));
-        draft.metadata().setCatalog(catalog);
+        uncommitted.metadata().setCatalog(catalog);
         for (Dataflow dataflow : outdatedDataflows) {
             LOG.info(
                     "Dropping the outdated dataflow {} of {}",
                     dataflow.id(),
                     dataflow.definition().relationName());
-            draft.metadata().removeDataflow(dataflow.id());
+            uncommitted.metadata().removeDataflow(dataflow.id());
         }
-        tentativeChanges.forEach(draft::put);
-        long cutNumber = draft.requireCut();
-        for (Build build : draft.ledger().list(Build.class)) {
-            draft.remove(build);
-            draft.recordOutcome(
-                    new LedgerRecord.Outcome(build.key(), cutNumber, errorsByBuildId.get(build.key()), null));
+        tentativeChanges.forEach(uncommitted::put);
+        long cutNumber = uncommitted.requireCut();
+        for (Build build : uncommitted.recordStore().list(Build.class)) {
+            uncommitted.remove(build);
+            uncommitted.recordOutcome(
+                    new ControllerRecord.Outcome(build.key(), cutNumber, errorsByBuildId.get(build.key()), null));
         }
     }
 

@@ -1,16 +1,16 @@
 package io.lockstep.controller.leader.dataflow;
 
-import io.lockstep.controller.leader.Draft;
+import io.lockstep.controller.leader.state.UncommittedState;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Measures, for each dataflow, how long a polled condition has held without interruption. */
 final class ConditionTimer {
     private final Map<Long, Long> startNanosByDataflowId = new HashMap<>();
-    private final Draft draft;
+    private final UncommittedState uncommitted;
 
-    ConditionTimer(Draft draft) {
-        this.draft = draft;
+    ConditionTimer(UncommittedState uncommitted) {
+        this.uncommitted = uncommitted;
     }
 
     void reset(long dataflowId) {
@@ -28,12 +28,13 @@ final class ConditionTimer {
             return 0;
         }
         // Removed dataflows are forgotten once they are the majority, which takes amortized constant time.
-        if (startNanosByDataflowId.size() > 2 * draft.metadata().dataflows().size()) {
+        if (startNanosByDataflowId.size()
+                > 2 * uncommitted.metadata().dataflows().size()) {
             startNanosByDataflowId
                     .keySet()
-                    .retainAll(draft.metadata().dataflows().keySet());
+                    .retainAll(uncommitted.metadata().dataflows().keySet());
         }
-        long nowNanos = draft.loop().nowNanos();
+        long nowNanos = uncommitted.loop().nowNanos();
         return nowNanos - startNanosByDataflowId.computeIfAbsent(dataflowId, _ -> nowNanos);
     }
 }

@@ -2,7 +2,7 @@ package io.lockstep.controller.leader.dataflow;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.lockstep.controller.leader.Draft;
+import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.MergedCuts;
@@ -23,18 +23,18 @@ public final class CutMerger {
     private static final long CONTINUATION_LAG_MILLIS = 300;
 
     private final FlatJoinCache flatJoins = new FlatJoinCache();
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final CutChain committedCuts;
     private final DataflowHealth health;
     private final DataflowWorklist worklist;
     private final ConditionTimer runningTimer;
 
-    public CutMerger(Draft draft, CutChain committedCuts, DataflowHealth health) {
-        this.draft = draft;
+    public CutMerger(UncommittedState uncommitted, CutChain committedCuts, DataflowHealth health) {
+        this.uncommitted = uncommitted;
         this.committedCuts = committedCuts;
         this.health = health;
-        this.worklist = new DataflowWorklist(draft);
-        this.runningTimer = new ConditionTimer(draft);
+        this.worklist = new DataflowWorklist(uncommitted);
+        this.runningTimer = new ConditionTimer(uncommitted);
     }
 
     public void updateSpans() {
@@ -45,14 +45,14 @@ public final class CutMerger {
                 worklist.markUnsettled(dataflow);
             }
             if (!updated.equals(dataflow.mergedCuts())) {
-                draft.metadata().putDataflow(dataflow.withMergedCuts(updated));
+                uncommitted.metadata().putDataflow(dataflow.withMergedCuts(updated));
             }
         }
     }
 
     private MergedCuts planSpans(Dataflow dataflow) {
-        long latestCut = draft.latestCut().number();
-        long retainedCut = draft.metadata().current().retainedCut().number();
+        long latestCut = uncommitted.latestCut().number();
+        long retainedCut = uncommitted.metadata().current().retainedCut().number();
         DataflowHealth.ViewPosition position = health.findSlowestViewPartition(dataflow);
         long appliedCut = position == null ? dataflow.definition().startCut().number() : position.appliedCut();
         boolean isBuilding = dataflow.state() == Dataflow.State.BUILDING;

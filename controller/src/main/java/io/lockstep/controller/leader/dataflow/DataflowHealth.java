@@ -2,7 +2,7 @@ package io.lockstep.controller.leader.dataflow;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
-import io.lockstep.controller.leader.NodeTracker;
+import io.lockstep.controller.leader.state.NodeTracker;
 import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.ReplicaFailures;

@@ -1,9 +1,9 @@
 package io.lockstep.controller.leader.dataflow;
 
-import io.lockstep.controller.leader.Draft;
-import io.lockstep.controller.leader.NodeTracker;
+import io.lockstep.controller.leader.state.NodeTracker;
+import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.placement.PartitionPlanner;
-import io.lockstep.controller.state.LedgerRecord;
+import io.lockstep.controller.state.ControllerRecord;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterSettings;
@@ -23,20 +23,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Places new dataflows on the target layout, and moves running ones to it without losing redundancy. */
 public final class DataflowPlacer {
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final DataflowHealth health;
     private final ReadLoadMonitor readLoads;
     private final PinRetention pins;
     private @Nullable LayoutInputs plannedInputs;
 
     private record LayoutInputs(
-            ClusterSettings settings, Map<Integer, ClusterNode> nodes, List<LedgerRecord.Layout> layouts) {}
+            ClusterSettings settings, Map<Integer, ClusterNode> nodes, List<ControllerRecord.Layout> layouts) {}
 
-    public DataflowPlacer(Draft draft, NodeTracker nodes, DataflowHealth health) {
-        this.draft = draft;
+    public DataflowPlacer(UncommittedState uncommitted, NodeTracker nodes, DataflowHealth health) {
+        this.uncommitted = uncommitted;
         this.health = health;
-        this.pins = new PinRetention(draft, health);
-        this.readLoads = new ReadLoadMonitor(draft, nodes);
+        this.pins = new PinRetention(uncommitted, health);
+        this.readLoads = new ReadLoadMonitor(uncommitted, nodes);
     }
 
     /** Adds a hidden dataflow and returns its id. Throws 57P03, and changes nothing, if a role has no live node. */
@@ -46,9 +46,9 @@ public final class DataflowPlacer {
         List<List<Integer>> views = spec.indexId() == DataflowDefinition.CHANGE_FEED_INDEX_ID
                 ? List.of(List.of())
                 : getLiveLayout(Role.VIEW);
-        long id = draft.allocateRange(LedgerRecord.Counter.DATAFLOW_IDS, 1, 1);
+        long id = uncommitted.allocateRange(ControllerRecord.Counter.DATAFLOW_IDS, 1, 1);
         DataflowDefinition definition = spec.createDefinition(id, startCut, projectors.size(), views.size());
-        draft.metadata().putDataflow(new Dataflow(definition, projectors, views, Dataflow.NEVER, Dataflow.NEVER));
+        uncommitted.metadata().putDataflow(new Dataflow(definition, projectors, views, Dataflow.NEVER, Dataflow.NEVER));
         return id;
     }
 
@@ -62,7 +62,7 @@ public final class DataflowPlacer {
         Dataflow moved = dataflow.withPlacement(
                 planStep(dataflow, Role.PROJECTOR, getLayout(Role.PROJECTOR)),
                 pins.addPinnedReplicas(dataflow, planStep(dataflow, Role.VIEW, getLayout(Role.VIEW))));
-        draft.metadata().putDataflow(moved);
+        uncommitted.metadata().putDataflow(moved);
         return DataflowHealth.ROLES.stream()
                 .anyMatch(role -> !moved.getNodeIds(role).equals(getLayout(role)));
     }
@@ -73,13 +73,15 @@ public final class DataflowPlacer {
         List<List<Integer>> targets = IntStream.range(0, feed.projectorNodeIds().size())
                 .mapToObj(partition -> layout.get(partition % layout.size()))
                 .toList();
-        draft.metadata().putDataflow(feed.withPlacement(planStep(feed, Role.PROJECTOR, targets), feed.viewNodeIds()));
+        uncommitted
+                .metadata()
+                .putDataflow(feed.withPlacement(planStep(feed, Role.PROJECTOR, targets), feed.viewNodeIds()));
     }
 
     private void updateLayouts() {
-        ClusterMetadata metadata = draft.metadata().current();
+        ClusterMetadata metadata = uncommitted.metadata().current();
         LayoutInputs inputs = new LayoutInputs(
-                metadata.settings(), metadata.nodes(), draft.ledger().list(LedgerRecord.Layout.class));
+                metadata.settings(), metadata.nodes(), uncommitted.recordStore().list(ControllerRecord.Layout.class));
         if (inputs.equals(plannedInputs)) {
             return;
         }
@@ -94,23 +96,23 @@ public final class DataflowPlacer {
         if (loads != null) {
             setLayout(
                     Role.VIEW,
-                    PartitionPlanner.moveViewReplica(draft.metadata().current(), getLayout(Role.VIEW), loads));
+                    PartitionPlanner.moveViewReplica(uncommitted.metadata().current(), getLayout(Role.VIEW), loads));
         }
     }
 
     private void setLayout(Role role, List<List<Integer>> layout) {
         if (!layout.equals(getLayout(role))) {
-            draft.put(new LedgerRecord.Layout(role, layout));
+            uncommitted.put(new ControllerRecord.Layout(role, layout));
         }
     }
 
     private List<List<Integer>> getLayout(Role role) {
-        LedgerRecord.Layout layout = draft.ledger().find(LedgerRecord.Layout.class, role);
+        ControllerRecord.Layout layout = uncommitted.recordStore().find(ControllerRecord.Layout.class, role);
         return layout == null ? List.of() : layout.nodeIds();
     }
 
     private List<List<Integer>> getLiveLayout(Role role) {
-        ClusterMetadata metadata = draft.metadata().current();
+        ClusterMetadata metadata = uncommitted.metadata().current();
         List<List<Integer>> layout = getLayout(role).stream()
                 .map(nodeIds -> nodeIds.stream().filter(metadata::isLive).toList())
                 .toList();

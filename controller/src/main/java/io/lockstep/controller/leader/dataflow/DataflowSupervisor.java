@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lockstep.controller.leader.Draft;
-import io.lockstep.controller.leader.MetadataEditor;
 import io.lockstep.controller.leader.dataflow.DataflowHealth.Partition;
-import io.lockstep.controller.state.LedgerRecord;
+import io.lockstep.controller.leader.state.MetadataEditor;
+import io.lockstep.controller.leader.state.UncommittedState;
+import io.lockstep.controller.state.ControllerRecord;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
@@ -34,7 +34,7 @@ public final class DataflowSupervisor {
     /** How long its live replicas may take to load their state, which costs far less than a rebuild. */
     private static final long UNINITIALIZED_TIMEOUT_NANOS = MINUTES.toNanos(5);
 
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final MetadataEditor metadata;
     private final BuildCoordinator builds;
     private final AutomaticRebuilds rebuilds;
@@ -48,20 +48,21 @@ public final class DataflowSupervisor {
     private final ConditionTimer uninitializedTimer;
     private final ConditionTimer retiredTimer;
 
-    public DataflowSupervisor(Draft draft, BuildCoordinator builds, DataflowPlacer placer, DataflowHealth health) {
-        this.draft = draft;
-        this.metadata = draft.metadata();
+    public DataflowSupervisor(
+            UncommittedState uncommitted, BuildCoordinator builds, DataflowPlacer placer, DataflowHealth health) {
+        this.uncommitted = uncommitted;
+        this.metadata = uncommitted.metadata();
         this.builds = builds;
-        this.rebuilds = new AutomaticRebuilds(draft, builds);
-        this.missingDataflows = new MissingDataflows(draft, builds);
+        this.rebuilds = new AutomaticRebuilds(uncommitted, builds);
+        this.missingDataflows = new MissingDataflows(uncommitted, builds);
         this.placer = placer;
         this.health = health;
-        this.pins = new PinRetention(draft, health);
-        this.worklist = new DataflowWorklist(draft);
-        this.failedTimer = new ConditionTimer(draft);
-        this.downTimer = new ConditionTimer(draft);
-        this.uninitializedTimer = new ConditionTimer(draft);
-        this.retiredTimer = new ConditionTimer(draft);
+        this.pins = new PinRetention(uncommitted, health);
+        this.worklist = new DataflowWorklist(uncommitted);
+        this.failedTimer = new ConditionTimer(uncommitted);
+        this.downTimer = new ConditionTimer(uncommitted);
+        this.uninitializedTimer = new ConditionTimer(uncommitted);
+        this.retiredTimer = new ConditionTimer(uncommitted);
     }
 
     public void superviseDataflows() {
@@ -103,7 +104,7 @@ public final class DataflowSupervisor {
     }
 
     private void superviseHidden(Dataflow dataflow) {
-        LedgerRecord.Build build = draft.ledger().list(LedgerRecord.Build.class).stream()
+        ControllerRecord.Build build = uncommitted.recordStore().list(ControllerRecord.Build.class).stream()
                 .filter(candidate -> candidate.dataflowIds().contains(dataflow.id()))
                 .findFirst()
                 .orElse(null);
@@ -151,7 +152,7 @@ public final class DataflowSupervisor {
                             : AutomaticRebuilds.Cause.PERMANENT);
         } else if (isLost) {
             rebuilds.requestRebuild(dataflow, NO_USABLE_REPLICA.message(), AutomaticRebuilds.Cause.ABSENT_REPLICAS);
-        } else if (draft.ledger().list(LedgerRecord.Build.class).isEmpty()) {
+        } else if (uncommitted.recordStore().list(ControllerRecord.Build.class).isEmpty()) {
             // Repartitioning is not urgent, so it needs memory for only one extra dataflow at a time.
             rebuilds.requestRebuild(dataflow, "the partition counts changed", AutomaticRebuilds.Cause.PERMANENT);
         }

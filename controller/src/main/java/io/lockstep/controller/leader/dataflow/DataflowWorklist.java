@@ -1,7 +1,7 @@
 package io.lockstep.controller.leader.dataflow;
 
 import com.google.common.collect.Iterables;
-import io.lockstep.controller.leader.Draft;
+import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowMap;
 import java.util.List;
@@ -16,18 +16,18 @@ import java.util.TreeSet;
 final class DataflowWorklist {
     private static final int SWEPT_DATAFLOWS_PER_STEP = 48;
 
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final Set<Long> unsettledIds = new TreeSet<>();
     private long lastSweptId;
     private long greatestSeenId;
 
-    DataflowWorklist(Draft draft) {
-        this.draft = draft;
+    DataflowWorklist(UncommittedState uncommitted) {
+        this.uncommitted = uncommitted;
     }
 
     /** Starts a step, and returns its dataflows in the order of their ids. */
     List<Dataflow> selectDataflows(Set<Long> abnormalIds) {
-        DataflowMap dataflows = draft.metadata().dataflows();
+        DataflowMap dataflows = uncommitted.metadata().dataflows();
         List<Long> sweptIds = dataflows.listIdsAfter(lastSweptId, SWEPT_DATAFLOWS_PER_STEP);
         lastSweptId = sweptIds.isEmpty()
                         || dataflows.listIdsAfter(sweptIds.getLast(), 1).isEmpty()

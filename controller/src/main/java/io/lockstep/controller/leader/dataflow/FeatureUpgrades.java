@@ -1,9 +1,9 @@
 package io.lockstep.controller.leader.dataflow;
 
-import io.lockstep.controller.leader.Draft;
-import io.lockstep.controller.state.LedgerRecord.Build;
-import io.lockstep.controller.state.LedgerRecord.Outcome;
-import io.lockstep.controller.state.LedgerRecord.TentativeChange;
+import io.lockstep.controller.leader.state.UncommittedState;
+import io.lockstep.controller.state.ControllerRecord.Build;
+import io.lockstep.controller.state.ControllerRecord.Outcome;
+import io.lockstep.controller.state.ControllerRecord.TentativeChange;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.layout.ViewQueryValidator;
@@ -34,17 +34,17 @@ public final class FeatureUpgrades {
             .withHint("Run the statement again.");
 
     private final Set<UUID> rebindingRequestIds = new HashSet<>();
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final BuildCoordinator builds;
 
-    public FeatureUpgrades(Draft draft, BuildCoordinator builds) {
-        this.draft = draft;
+    public FeatureUpgrades(UncommittedState uncommitted, BuildCoordinator builds) {
+        this.uncommitted = uncommitted;
         this.builds = builds;
     }
 
     /** Starts the upgrade, and leaves its outcome under {@code requestId}. A repeated request has no effect. */
     public void startUpgrade(UUID requestId, int version) {
-        Catalog base = draft.metadata().catalog();
+        Catalog base = uncommitted.metadata().catalog();
         if (version < base.featureVersion()) {
             throw new SqlException(
                             SqlState.INVALID_PARAMETER_VALUE,
@@ -52,12 +52,13 @@ public final class FeatureUpgrades {
                     .withHint("Restore a backup from before the upgrade into a new cluster.");
         }
         if (version == base.featureVersion()) {
-            draft.recordOutcome(new Outcome(requestId, 0, null, null));
+            uncommitted.recordOutcome(new Outcome(requestId, 0, null, null));
             return;
         }
-        checkNodeSupport(draft.metadata().current(), version);
+        checkNodeSupport(uncommitted.metadata().current(), version);
         if (rebindingRequestIds.add(requestId)) {
-            draft.loop()
+            uncommitted
+                    .loop()
                     .runBlocking(
                             () -> rebindDefinitions(base, version),
                             upgrade -> finishRebinding(requestId, () -> startBuild(requestId, base, upgrade)),
@@ -113,25 +114,25 @@ public final class FeatureUpgrades {
 
     /** Runs {@code step} unless this leadership has ended, or the request has been cancelled. */
     private void finishRebinding(UUID requestId, Runnable step) {
-        draft.schedule(0, () -> {
+        uncommitted.schedule(0, () -> {
             rebindingRequestIds.remove(requestId);
             try {
-                if (draft.ledger().find(Outcome.class, requestId) == null) {
+                if (uncommitted.recordStore().find(Outcome.class, requestId) == null) {
                     step.run();
                 }
             } catch (SqlException e) {
-                draft.recordOutcome(new Outcome(requestId, 0, e.error(), null));
+                uncommitted.recordOutcome(new Outcome(requestId, 0, e.error(), null));
             }
         });
     }
 
     private void startBuild(UUID requestId, Catalog base, CatalogChange.Upgrade upgrade) {
-        Catalog current = draft.metadata().catalog();
+        Catalog current = uncommitted.metadata().catalog();
         if (current.featureVersion() != base.featureVersion()
                 || !current.listChangedIds(base).isEmpty()
                 || !current.tableLocks().isEmpty()
-                || !draft.ledger().list(TentativeChange.class).isEmpty()
-                || draft.ledger().list(Build.class).stream().anyMatch(build -> build.change() != null)) {
+                || !uncommitted.recordStore().list(TentativeChange.class).isEmpty()
+                || uncommitted.recordStore().list(Build.class).stream().anyMatch(build -> build.change() != null)) {
             throw new SqlException(INTERRUPTED);
         }
         builds.startChange(requestId, upgrade);

@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Longs;
-import io.lockstep.controller.leader.Draft;
-import io.lockstep.controller.state.LedgerRecord;
+import io.lockstep.controller.leader.state.UncommittedState;
+import io.lockstep.controller.state.ControllerRecord;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
@@ -30,14 +30,14 @@ public final class MissingDataflows {
 
     private final Queue<Attempt> attempts =
             new PriorityQueue<>(Comparator.comparingLong(Attempt::dueNanos).thenComparingInt(Attempt::indexId));
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final BuildCoordinator builds;
 
-    MissingDataflows(Draft draft, BuildCoordinator builds) {
-        this.draft = draft;
+    MissingDataflows(UncommittedState uncommitted, BuildCoordinator builds) {
+        this.uncommitted = uncommitted;
         this.builds = builds;
-        long nowNanos = draft.loop().nowNanos();
-        listIndexIds(draft.metadata().current())
+        long nowNanos = uncommitted.loop().nowNanos();
+        listIndexIds(uncommitted.metadata().current())
                 .forEach(indexId -> attempts.add(new Attempt(indexId, nowNanos, MIN_BACKOFF_NANOS)));
     }
 
@@ -52,19 +52,19 @@ public final class MissingDataflows {
     void startBuilds() {
         for (int indexId : builds.pollDeferredIndexIds()) {
             attempts.removeIf(attempt -> attempt.indexId() == indexId);
-            attempts.add(new Attempt(indexId, draft.loop().nowNanos(), MIN_BACKOFF_NANOS));
+            attempts.add(new Attempt(indexId, uncommitted.loop().nowNanos(), MIN_BACKOFF_NANOS));
         }
         // Waits for every shard's position, because the first cut of a restarted history is empty.
-        if (attempts.isEmpty() || Longs.min(draft.latestCut().indexes()) == 0) {
+        if (attempts.isEmpty() || Longs.min(uncommitted.latestCut().indexes()) == 0) {
             return;
         }
-        long nowNanos = draft.loop().nowNanos();
+        long nowNanos = uncommitted.loop().nowNanos();
         while (!attempts.isEmpty() && attempts.element().dueNanos() <= nowNanos && builds.admitsAutomaticRebuild()) {
             Attempt attempt = attempts.remove();
             int indexId = attempt.indexId();
             if (isBuilding(indexId)) {
                 attempts.add(new Attempt(indexId, nowNanos + attempt.backoffNanos(), attempt.backoffNanos()));
-            } else if (isMissing(draft.metadata().current(), indexId)) {
+            } else if (isMissing(uncommitted.metadata().current(), indexId)) {
                 builds.startIndexRebuild(List.of(indexId));
                 attempts.add(new Attempt(
                         indexId,
@@ -75,7 +75,7 @@ public final class MissingDataflows {
     }
 
     private boolean isBuilding(int indexId) {
-        return draft.ledger().list(LedgerRecord.Build.class).stream()
+        return uncommitted.recordStore().list(ControllerRecord.Build.class).stream()
                 .anyMatch(build -> build.rebuiltIndexIds().contains(indexId));
     }
 

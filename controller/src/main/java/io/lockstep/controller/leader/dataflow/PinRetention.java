@@ -3,7 +3,7 @@ package io.lockstep.controller.leader.dataflow;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
-import io.lockstep.controller.leader.Draft;
+import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.protocol.cluster.Dataflow;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,14 +14,14 @@ final class PinRetention {
     /** A transaction's pin ends after this long anyway, but not that of a result whose client has stopped reading. */
     private static final long MAX_RETENTION_NANOS = MINUTES.toNanos(60);
 
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final DataflowHealth health;
     private final ConditionTimer retentionTimer;
 
-    PinRetention(Draft draft, DataflowHealth health) {
-        this.draft = draft;
+    PinRetention(UncommittedState uncommitted, DataflowHealth health) {
+        this.uncommitted = uncommitted;
         this.health = health;
-        this.retentionTimer = new ConditionTimer(draft);
+        this.retentionTimer = new ConditionTimer(uncommitted);
     }
 
     /** Returns {@code planned}, the next view placement of {@code dataflow}, with the current replicas that readers still need. */
@@ -51,13 +51,13 @@ final class PinRetention {
         }
         if (views.stream().allMatch(List::isEmpty)
                 || retentionTimer.hasHeld(dataflow.id(), true, MAX_RETENTION_NANOS)) {
-            draft.metadata().removeDataflow(dataflow.id());
+            uncommitted.metadata().removeDataflow(dataflow.id());
             return;
         }
         // No later cut is readable, and the projectors may be the reason why the dataflow was replaced.
         List<List<Integer>> projectors =
                 Collections.nCopies(dataflow.projectorNodeIds().size(), List.of());
-        draft.metadata().putDataflow(dataflow.withPlacement(projectors, views));
+        uncommitted.metadata().putDataflow(dataflow.withPlacement(projectors, views));
     }
 
     /** Includes a draining node only if no other has its oldest pinned cut. */
@@ -68,7 +68,7 @@ final class PinRetention {
                 .toList();
         List<Integer> remainingIds = pinnedIds.stream()
                 .filter(nodeId ->
-                        !requireNonNull(draft.metadata().findNode(nodeId)).draining())
+                        !requireNonNull(uncommitted.metadata().findNode(nodeId)).draining())
                 .toList();
         return health.findOldestPinnedCut(dataflow, partition, remainingIds)
                         > health.findOldestPinnedCut(dataflow, partition, pinnedIds)

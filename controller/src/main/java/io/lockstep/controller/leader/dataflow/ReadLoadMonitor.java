@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.EvictingQueue;
 import io.lockstep.controller.feed.NodeStatus;
-import io.lockstep.controller.leader.Draft;
-import io.lockstep.controller.leader.NodeTracker;
+import io.lockstep.controller.leader.state.NodeTracker;
+import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.view.ReplicaId;
@@ -23,21 +23,21 @@ final class ReadLoadMonitor {
     /** Moving a replica copies a partition, so only a load that lasts for this many samples counts. */
     private static final int SAMPLE_COUNT = 3;
 
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final NodeTracker nodes;
     private final Queue<long[]> samples = EvictingQueue.create(SAMPLE_COUNT);
     private Map<ReplicaId, Long> previousCosts = Map.of();
     private long lastSampleNanos;
 
-    ReadLoadMonitor(Draft draft, NodeTracker nodes) {
-        this.draft = draft;
+    ReadLoadMonitor(UncommittedState uncommitted, NodeTracker nodes) {
+        this.uncommitted = uncommitted;
         this.nodes = nodes;
-        lastSampleNanos = draft.loop().nowNanos();
+        lastSampleNanos = uncommitted.loop().nowNanos();
     }
 
     /** Returns the lasting {@link ReplicaProgress#readCost} per second of each partition, or null between samples. */
     long @Nullable [] pollLoads() {
-        long elapsedNanos = draft.loop().nowNanos() - lastSampleNanos;
+        long elapsedNanos = uncommitted.loop().nowNanos() - lastSampleNanos;
         if (elapsedNanos < SAMPLE_INTERVAL_NANOS) {
             return null;
         }
@@ -57,7 +57,7 @@ final class ReadLoadMonitor {
     }
 
     private long[] measureLoads(double elapsedSeconds) {
-        long[] loads = new long[draft.metadata().current().settings().viewPartitions()];
+        long[] loads = new long[uncommitted.metadata().current().settings().viewPartitions()];
         Map<ReplicaId, Long> costs = collectCosts(loads.length);
         // A restart resets the count of a replica.
         costs.forEach((replica, cost) -> loads[replica.partition()] +=
@@ -68,7 +68,7 @@ final class ReadLoadMonitor {
 
     private Map<ReplicaId, Long> collectCosts(int partitionCount) {
         Map<ReplicaId, Long> costs = new HashMap<>();
-        for (int nodeId : draft.metadata().current().nodes().keySet()) {
+        for (int nodeId : uncommitted.metadata().current().nodes().keySet()) {
             NodeStatus status = nodes.findStatus(nodeId);
             for (ReplicaProgress replica : status == null ? List.<ReplicaProgress>of() : status.replicas()) {
                 if (replica.role() == Role.VIEW && replica.partition() < partitionCount) {

@@ -3,8 +3,8 @@ package io.lockstep.controller.leader.dataflow;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Longs;
-import io.lockstep.controller.leader.Draft;
-import io.lockstep.controller.leader.NodeTracker;
+import io.lockstep.controller.leader.state.NodeTracker;
+import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
@@ -22,25 +22,25 @@ public final class RetentionPolicy {
     private static final int SAMPLE_INTERVAL_SECONDS = 5;
 
     private final Deque<Long> sampledCutNumbers = new ArrayDeque<>();
-    private final Draft draft;
+    private final UncommittedState uncommitted;
     private final CutChain committedCuts;
     private final NodeTracker nodes;
     private long nextSampleNanos;
 
-    public RetentionPolicy(Draft draft, CutChain committedCuts, NodeTracker nodes) {
-        this.draft = draft;
+    public RetentionPolicy(UncommittedState uncommitted, CutChain committedCuts, NodeTracker nodes) {
+        this.uncommitted = uncommitted;
         this.committedCuts = committedCuts;
         this.nodes = nodes;
-        this.nextSampleNanos = draft.loop().nowNanos();
+        this.nextSampleNanos = uncommitted.loop().nowNanos();
     }
 
     public void advanceRetainedCut() {
-        if (draft.loop().nowNanos() < nextSampleNanos) {
+        if (uncommitted.loop().nowNanos() < nextSampleNanos) {
             return;
         }
-        nextSampleNanos = draft.loop().nowNanos() + SECONDS.toNanos(SAMPLE_INTERVAL_SECONDS);
+        nextSampleNanos = uncommitted.loop().nowNanos() + SECONDS.toNanos(SAMPLE_INTERVAL_SECONDS);
         sampledCutNumbers.add(committedCuts.latestCut().number());
-        ClusterMetadata metadata = draft.metadata().current();
+        ClusterMetadata metadata = uncommitted.metadata().current();
         int retainedSampleCount = Math.ceilDiv(metadata.settings().historyRetentionSeconds(), SAMPLE_INTERVAL_SECONDS);
         long number = 0;
         while (sampledCutNumbers.size() > retainedSampleCount) {
@@ -55,7 +55,7 @@ public final class RetentionPolicy {
         }
         Cut cut = number > metadata.retainedCut().number() ? committedCuts.findCut(number) : null;
         if (cut != null) {
-            draft.metadata().setRetainedCut(cut);
+            uncommitted.metadata().setRetainedCut(cut);
         }
     }
 
@@ -65,7 +65,7 @@ public final class RetentionPolicy {
         List<List<Integer>> nodeIds = dataflow.getNodeIds(role);
         for (int partition = 0; partition < nodeIds.size(); partition++) {
             for (int nodeId : nodeIds.get(partition)) {
-                ClusterNode node = draft.metadata().findNode(nodeId);
+                ClusterNode node = uncommitted.metadata().findNode(nodeId);
                 ReplicaProgress progress = nodes.findProgress(nodeId, dataflow.id(), role, partition);
                 if (node != null
                         && node.liveness() != ClusterNode.Liveness.DEAD

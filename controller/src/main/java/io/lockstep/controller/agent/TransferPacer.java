@@ -1,0 +1,29 @@
+package io.lockstep.controller.agent;
+
+import io.lockstep.protocol.cluster.Cut;
+
+/**
+ * Limits the leadership transfers that a node starts. Each pauses a shard's writes for a round trip, and a node that has
+ * restarted leads with cold caches and uncompiled code, so under load it gets its shards back one at a time.
+ */
+final class TransferPacer {
+    private static final int IDLE_TRANSFERS_PER_PASS = 8;
+    private static final int PASSES_PER_BUSY_TRANSFER = 10;
+
+    /** With a pass for each heartbeat, this is 500 writes per second in the whole cluster. */
+    private static final int BUSY_ENTRIES_PER_PASS = 100;
+
+    private long previousEntryCount;
+    private int passCount;
+
+    /** Returns how many transfers the pass that starts now may make. A node that is not responsive never pauses. */
+    int startPass(Cut latestCut, boolean isResponsive) {
+        long entryCount = latestCut.countEntries();
+        boolean isBusy = entryCount - previousEntryCount >= BUSY_ENTRIES_PER_PASS;
+        previousEntryCount = entryCount;
+        if (!isBusy) {
+            return IDLE_TRANSFERS_PER_PASS;
+        }
+        return ++passCount % PASSES_PER_BUSY_TRANSFER == 0 || !isResponsive ? 1 : 0;
+    }
+}

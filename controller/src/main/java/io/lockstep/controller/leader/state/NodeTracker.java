@@ -1,0 +1,280 @@
+package io.lockstep.controller.leader.state;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.controller.feed.FeedMessage;
+import io.lockstep.controller.feed.NodeStatus;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.ClusterNode.Liveness;
+import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.cluster.Role;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Registers nodes, keeps the latest status of each, and derives their liveness. */
+public final class NodeTracker {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeTracker.class);
+    private static final long DOWN_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+    /** How long a status may wait behind large messages that are still arriving from its node. */
+    private static final long MAX_GRACE_NANOS = SECONDS.toNanos(30);
+
+    private record ReplicaKey(long dataflowId, Role role, int partition) {
+        ReplicaKey(ReplicaProgress replica) {
+            this(replica.dataflowId(), replica.role(), replica.partition());
+        }
+    }
+
+    private final Map<Integer, Observation> observations = new HashMap<>();
+    private final MetadataEditor metadata;
+
+    public NodeTracker(MetadataEditor metadata) {
+        this.metadata = metadata;
+    }
+
+    public boolean isLive(int nodeId) {
+        ClusterNode node = metadata.findNode(nodeId);
+        return node != null && node.isLive();
+    }
+
+    /** Returns the latest complete status that this leader has received from the current process of {@code nodeId}. */
+    public @Nullable NodeStatus findStatus(int nodeId) {
+        IndexedStatus complete = getObservation(nodeId).complete;
+        return complete == null ? null : complete.status;
+    }
+
+    public @Nullable ReplicaProgress findProgress(int nodeId, long dataflowId, Role role, int partition) {
+        ReplicaKey key = new ReplicaKey(dataflowId, role, partition);
+        IndexedStatus source = getObservation(nodeId).findStatusOf(key);
+        return source == null ? null : source.findProgress(key);
+    }
+
+    /** Returns the dataflows for which {@link #findProgress} finds a failure. */
+    public Set<Long> listDataflowsWithFailures() {
+        return observations.values().stream()
+                .flatMap(Observation::listProgress)
+                .filter(replica -> replica.failure() != null)
+                .map(ReplicaProgress::dataflowId)
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the dataflows with a replica that has failed, or that is behind the cut which {@code minAppliedCuts} derives from its node's latest one. */
+    public Set<Long> listAbnormalDataflows(LongUnaryOperator minAppliedCuts) {
+        Set<Long> ids = new HashSet<>();
+        observations.forEach((nodeId, observation) -> {
+            if (observation.complete != null && isLive(nodeId)) {
+                long minAppliedCut = Math.max(0, minAppliedCuts.applyAsLong(observation.complete.status.cutNumber()));
+                observation
+                        .listProgress()
+                        .filter(replica -> replica.failure() != null || replica.appliedCut() < minAppliedCut)
+                        .forEach(replica -> ids.add(replica.dataflowId()));
+            }
+        });
+        return ids;
+    }
+
+    /** Returns the latest cut that {@code nodeId} knew when it reported {@code progress}. */
+    public long getKnownCut(int nodeId, ReplicaProgress progress) {
+        return requireNonNull(getObservation(nodeId).findStatusOf(new ReplicaKey(progress)))
+                .status
+                .cutNumber();
+    }
+
+    /** Returns the newest progress of each replica on {@code nodeId}. */
+    public Stream<ReplicaProgress> listProgress(int nodeId) {
+        return getObservation(nodeId).listProgress();
+    }
+
+    public long getSilenceNanos(int nodeId) {
+        return getObservation(nodeId).silenceNanos;
+    }
+
+    /** Returns false if a live node at another address has the same id. */
+    public boolean register(FeedMessage.Join join) {
+        NodeDescriptor descriptor = join.descriptor();
+        ClusterNode existing = metadata.findNode(descriptor.nodeId());
+        if (existing != null && existing.incarnation() == join.incarnation()) {
+            return true;
+        }
+        boolean hasMoved =
+                existing != null && !existing.descriptor().peerAddress().equals(descriptor.peerAddress());
+        if (hasMoved && isLive(descriptor.nodeId())) {
+            return false;
+        }
+        LOG.info(
+                "Node {} joined from {} with roles {}",
+                descriptor.nodeId(),
+                descriptor.peerAddress(),
+                descriptor.roles());
+        // A process with its predecessor's data directory and address has outlived it. Any other may be on another
+        // machine.
+        if (existing != null && (hasMoved || join.clusterId() == 0)) {
+            metadata.retireProcess(existing, /* hasSuccessor= */ true);
+        }
+        boolean isNew = descriptor.roles().contains(Role.SHARD)
+                && (existing == null || existing.isNew() || !existing.hasRole(Role.SHARD));
+        metadata.putNode(new ClusterNode(
+                        descriptor, join.incarnation(), Liveness.RECOVERING, existing != null && existing.draining())
+                .withNew(isNew));
+        observations.remove(descriptor.nodeId());
+        return true;
+    }
+
+    public boolean isRegistered(int nodeId, long incarnation) {
+        ClusterNode node = metadata.findNode(nodeId);
+        return node != null && node.incarnation() == incarnation;
+    }
+
+    public void recordStatus(NodeStatus status) {
+        if (!isRegistered(status.nodeId(), status.incarnation())) {
+            return;
+        }
+        Observation observation = getObservation(status.nodeId());
+        IndexedStatus received = new IndexedStatus(status);
+        if (received.isNewerThan(observation.complete)) {
+            observation.recordReplicas(received);
+        }
+        if (received.isNewerThan(observation.latest)) {
+            observation.latest = received;
+            observation.silenceNanos = 0;
+            observation.graceNanos = 0;
+            ClusterNode node = requireNonNull(metadata.findNode(status.nodeId()));
+            if (node.isStopped() != status.isLeaseReleased()) {
+                metadata.putNode(node.withStopped(status.isLeaseReleased()));
+            }
+        }
+    }
+
+    /** Counts silence in ticks of {@code tickNanos}, so that a pause of this process does not count against others. */
+    public void updateLiveness(long tickNanos, IntPredicate isReceivingSlowly) {
+        ClusterMetadata current = metadata.current();
+        long deadTimeoutNanos =
+                DOWN_TIMEOUT_NANOS + SECONDS.toNanos(current.settings().deadNodeTimeoutSeconds());
+        for (ClusterNode node : current.nodes().values()) {
+            Observation observation = getObservation(node.nodeId());
+            observation.silenceNanos += tickNanos;
+            if (observation.graceNanos < MAX_GRACE_NANOS && isReceivingSlowly.test(node.nodeId())) {
+                observation.graceNanos += tickNanos;
+            }
+            Liveness liveness = observation.computeLiveness(node.liveness(), deadTimeoutNanos);
+            if (liveness != node.liveness()) {
+                LOG.info("Node {} changed from {} to {}", node.nodeId(), node.liveness(), liveness);
+                metadata.putNode(node.withLiveness(liveness));
+            }
+        }
+    }
+
+    /** Returns the latest cut that the current process of {@code nodeId} has reported to this leader, or -1. */
+    public long getReportedCut(int nodeId) {
+        IndexedStatus latest = getObservation(nodeId).latest;
+        return latest == null ? -1 : latest.status.cutNumber();
+    }
+
+    public boolean haveLiveNodesReached(long cutNumber) {
+        for (ClusterNode node : metadata.current().nodes().values()) {
+            IndexedStatus latest = getObservation(node.nodeId()).latest;
+            if (node.isLive()
+                    && !node.isStopped()
+                    && (latest == null || latest.status.cutNumber() - latest.status.unstoredCutCount() < cutNumber)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private Observation getObservation(int nodeId) {
+        return observations.computeIfAbsent(nodeId, _ -> new Observation());
+    }
+
+    private static final class IndexedStatus {
+        final NodeStatus status;
+        /** Built on first use. */
+        private final Map<ReplicaKey, ReplicaProgress> progress = new HashMap<>();
+
+        IndexedStatus(NodeStatus status) {
+            this.status = status;
+        }
+
+        boolean isNewerThan(@Nullable IndexedStatus other) {
+            return other == null || status.sequence() > other.status.sequence();
+        }
+
+        @Nullable
+        ReplicaProgress findProgress(ReplicaKey key) {
+            if (progress.isEmpty()) {
+                status.replicas().forEach(replica -> progress.put(new ReplicaKey(replica), replica));
+            }
+            return progress.get(key);
+        }
+    }
+
+    private static final class Observation {
+        @Nullable
+        IndexedStatus latest;
+
+        @Nullable
+        IndexedStatus complete;
+
+        /** The replicas in build statuses that are newer than {@link #complete}. */
+        final Map<ReplicaKey, IndexedStatus> partialStatuses = new LinkedHashMap<>();
+
+        long silenceNanos;
+        long graceNanos;
+
+        @Nullable
+        IndexedStatus findStatusOf(ReplicaKey key) {
+            return partialStatuses.getOrDefault(key, complete);
+        }
+
+        void recordReplicas(IndexedStatus received) {
+            if (received.status.isComplete()) {
+                complete = received;
+                partialStatuses.values().removeIf(received::isNewerThan);
+                return;
+            }
+            for (ReplicaProgress replica : received.status.replicas()) {
+                partialStatuses.merge(
+                        new ReplicaKey(replica),
+                        received,
+                        (stored, _) -> received.isNewerThan(stored) ? received : stored);
+            }
+        }
+
+        public Stream<ReplicaProgress> listProgress() {
+            List<ReplicaProgress> older = complete == null ? List.of() : complete.status.replicas();
+            return Stream.concat(
+                    older.stream()
+                            .filter(replica ->
+                                    partialStatuses.isEmpty() || !partialStatuses.containsKey(new ReplicaKey(replica))),
+                    partialStatuses.entrySet().stream()
+                            .map(entry -> requireNonNull(entry.getValue().findProgress(entry.getKey()))));
+        }
+
+        Liveness computeLiveness(Liveness previous, long deadTimeoutNanos) {
+            if (silenceNanos - graceNanos > deadTimeoutNanos) {
+                return Liveness.DEAD;
+            }
+            if (silenceNanos - graceNanos > DOWN_TIMEOUT_NANOS) {
+                return previous == Liveness.DEAD ? Liveness.DEAD : Liveness.DOWN;
+            }
+            if (latest == null) {
+                return previous;
+            }
+            return latest.status.caughtUp() ? Liveness.UP : Liveness.RECOVERING;
+        }
+    }
+}
