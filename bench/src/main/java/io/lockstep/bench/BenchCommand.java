@@ -29,6 +29,10 @@ public final class BenchCommand {
         @Option(names = "--customers", paramLabel = "N", description = "Each brings 50 orders and 5 reviews.")
         long customerCount = 200_000;
 
+        @Option(names = "--products", paramLabel = "N", description = "Default: 3 for every 4 customers.")
+        @Nullable
+        Long productCount;
+
         @Option(names = "--best-seller-orders", paramLabel = "N", description = "Further orders, all of product 1.")
         long bestSellerOrderCount = 3_000_000;
 
@@ -51,6 +55,16 @@ public final class BenchCommand {
                 description = "Write a JSON report, and an HTML plot beside it.")
         @Nullable
         Path file;
+
+        @Option(
+                names = "--round-trip-ms",
+                paramLabel = "MS",
+                description = "Of the network. From 1 ms on, each latency limit grows by 8 round trips and 12 ms.")
+        double roundTripMillis;
+
+        Limits createLimits() {
+            return new Limits(roundTripMillis);
+        }
     }
 
     @Command(name = "load", description = "Create the schema and load generated data.")
@@ -58,7 +72,7 @@ public final class BenchCommand {
         new Loader(
                         Servers.discoverHosts(url.parseUrl()),
                         options.connectionCount,
-                        new Scale(options.customerCount),
+                        createScale(options.customerCount, options.productCount),
                         options.bestSellerOrderCount,
                         options.seed)
                 .load(options.buildsViewsLast);
@@ -73,16 +87,24 @@ public final class BenchCommand {
             @Mixin OutputOption output,
             @Option(names = "--customers", paramLabel = "N", description = "As loaded. Default: count them.") @Nullable
                     Long customerCount,
+            @Option(
+                            names = "--products",
+                            paramLabel = "N",
+                            description = "As loaded. Default: 3 for every 4 of --customers, or else count them.")
+                    @Nullable
+                    Long productCount,
             @Option(names = "--find-capacity", description = "Search for the highest rate at which the limits hold.")
                     boolean findsCapacity,
             @Option(names = "--skip-verify", description = "Do not verify the views; one process of a run is enough.")
                     boolean skipsVerify)
             throws Exception {
         DatabaseUrl url = Servers.discoverHosts(urlOption.parseUrl());
-        Scale scale = new Scale(customerCount != null ? customerCount : countCustomers(url));
+        Scale scale = customerCount != null ? createScale(customerCount, productCount) : queryScale(url, productCount);
         int exitCode;
         try (LoadGenerator generator = new LoadGenerator(url, scale, options)) {
-            exitCode = publishReport((findsCapacity ? generator.findCapacity() : generator.run()).toReport(), output);
+            exitCode = publishReport(
+                    (findsCapacity ? generator.findCapacity(output.createLimits()) : generator.run()).toReport(),
+                    output);
         }
         return skipsVerify ? exitCode : Math.max(exitCode, verifyFinalState(url));
     }
@@ -98,9 +120,16 @@ public final class BenchCommand {
         return publishReport(total.toReport(), output);
     }
 
-    private static long countCustomers(DatabaseUrl url) throws SQLException {
+    private static Scale createScale(long customerCount, @Nullable Long productCount) {
+        return productCount == null ? new Scale(customerCount) : new Scale(customerCount, productCount);
+    }
+
+    private static Scale queryScale(DatabaseUrl url, @Nullable Long productCount) throws SQLException {
         try (Connection connection = url.connect()) {
-            return Servers.queryLong(connection, "SELECT count(*) FROM customers");
+            String productQuery = "SELECT count(*) FROM products WHERE product_id <= " + Scale.MAX_PRODUCT_COUNT;
+            return new Scale(
+                    Servers.queryLong(connection, "SELECT count(*) FROM customers"),
+                    productCount != null ? productCount : Servers.queryLong(connection, productQuery));
         }
     }
 
@@ -114,7 +143,7 @@ public final class BenchCommand {
 
     private static int publishReport(Report report, OutputOption output) throws IOException {
         report.print();
-        List<String> exceeded = Limits.listExceeded(report);
+        List<String> exceeded = output.createLimits().listExceeded(report);
         System.out.println(exceeded.isEmpty() ? "limits: held" : "limits exceeded: " + String.join("; ", exceeded));
         if (output.file != null) {
             report.write(output.file);

@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param positions log indexes by shard id, which {@code cut} may not cover
  */
-record SessionToken(long clusterId, long cut, Map<Long, Long> positions) {
-    static final SessionToken EMPTY = new SessionToken(0, 0, Map.of());
+public record SessionToken(long clusterId, long cut, Map<Long, Long> positions) {
+    public static final SessionToken EMPTY = new SessionToken(0, 0, Map.of());
     private static final byte FORMAT_VERSION = 1;
     private static final int MAX_VARINT_BYTES = 10;
 
-    static SessionToken decode(@Nullable String text) throws SQLException {
+    public static SessionToken decode(@Nullable String text) throws SQLException {
         ByteBuffer input = ByteBuffer.wrap(Base64.getUrlDecoder().decode(Strings.nullToEmpty(text)));
         if (!input.hasRemaining() || input.get() != FORMAT_VERSION) {
             throw new SQLException("the server reports no lockstep.token of format version " + FORMAT_VERSION, "0A000");
@@ -39,7 +39,7 @@ record SessionToken(long clusterId, long cut, Map<Long, Long> positions) {
         return new SessionToken(clusterId, cut, positions);
     }
 
-    String encode() {
+    public String encode() {
         ByteBuffer output = ByteBuffer.allocate((2 * positions.size() + 3) * MAX_VARINT_BYTES)
                 .put(FORMAT_VERSION)
                 .putLong(clusterId);
@@ -53,12 +53,12 @@ record SessionToken(long clusterId, long cut, Map<Long, Long> positions) {
         return Base64.getUrlEncoder().withoutPadding().encodeToString(Arrays.copyOf(output.array(), output.position()));
     }
 
-    boolean covers(SessionToken other) {
+    public boolean covers(SessionToken other) {
         return cut >= other.cut && other.positions.entrySet().stream().allMatch(this::coversPosition);
     }
 
     /** Returns a token that covers both. The token of a cluster that has replaced this one at its address wins. */
-    SessionToken merge(SessionToken newer) {
+    public SessionToken merge(SessionToken newer) {
         if (clusterId != newer.clusterId) {
             return newer;
         }
@@ -71,7 +71,7 @@ record SessionToken(long clusterId, long cut, Map<Long, Long> positions) {
      * Merges the token that a server session has {@code reported}. A position that the session has {@code seen} and no
      * longer reports is covered by its cut, so it is dropped.
      */
-    SessionToken mergeReported(SessionToken reported, SessionToken seen) {
+    public SessionToken mergeReported(SessionToken reported, SessionToken seen) {
         return new SessionToken(
                         clusterId, cut, Maps.filterEntries(positions, position -> !seen.coversPosition(position)))
                 .merge(reported);

@@ -25,6 +25,7 @@ final class ClientSession implements ResponseListener {
     private final Queue<Request> inFlight = new ArrayDeque<>();
     private SessionChecker checker;
     private @Nullable PipelinedConnection connection;
+    private SharedSession.@Nullable Member sharedSession;
     private @Nullable String error;
     private long progressNanos;
     private boolean hasUnsentBytes;
@@ -72,7 +73,11 @@ final class ClientSession implements ResponseListener {
     }
 
     void send(Request request) {
-        request.operation().send(requireNonNull(connection));
+        requireNonNull(connection);
+        if (sharedSession != null) {
+            sharedSession.sendMissingToken(connection);
+        }
+        request.operation().send(connection);
         connection.sync();
         if (inFlight.isEmpty()) {
             progressNanos = System.nanoTime();
@@ -108,7 +113,9 @@ final class ClientSession implements ResponseListener {
 
     @Override
     public void onRow(ResultRow row) {
-        inFlight.element().operation().onRow(row, checker);
+        if (sharedSession == null || !sharedSession.consumeTokenRow()) {
+            inFlight.element().operation().onRow(row, checker);
+        }
     }
 
     @Override
@@ -120,6 +127,9 @@ final class ClientSession implements ResponseListener {
     public void onReady() {
         if (!isRollingBack) {
             Request request = inFlight.remove();
+            if (sharedSession != null) {
+                sharedSession.finishRequest(requireNonNull(connection).token(), error == null);
+            }
             if (error == null) {
                 request.operation().onSuccess(checker);
             }
@@ -177,6 +187,8 @@ final class ClientSession implements ResponseListener {
             throw new UncheckedIOException(e);
         }
         connection = opened;
+        SharedSession shared = context.sharedSession();
+        sharedSession = shared == null || opened.token() == null ? null : shared.createMember();
         checker = new SessionChecker(context.violations());
         error = null;
         isRollingBack = false;

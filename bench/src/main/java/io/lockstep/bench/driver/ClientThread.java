@@ -49,6 +49,7 @@ final class ClientThread implements Closeable {
     private final @Nullable RequestPool routedTokenReaders;
     private final List<SessionPool> tokenReaders = new ArrayList<>();
     private final Queue<Request> polls = new ArrayDeque<>();
+    private final @Nullable Prober prober;
     private final boolean repricesBestSeller;
     private Recording recording = new Recording(1, 1);
     private long measurementStartNanos;
@@ -63,32 +64,41 @@ final class ClientThread implements Closeable {
             throws IOException {
         this.options = options;
         this.random = new SplittableRandom(options.seed * OperationMix.MAX_CLIENT_COUNT + clientIndex);
-        this.mix = new OperationMix(scale, random, clientIndex);
+        this.mix = new OperationMix(scale, random, clientIndex, options.hasUniformKeys);
         this.context = new ClientContext(
-                url, Selector.open(), new ConcurrentLinkedQueue<>(), violation -> recording.recordViolation(violation));
+                url,
+                Selector.open(),
+                new ConcurrentLinkedQueue<>(),
+                violation -> recording.recordViolation(violation),
+                null);
+        // Token reads replace the token of their connection, so they are not part of the shared session.
+        ClientContext shared = options.sharesToken ? context.withSharedSession() : context;
         int readerCount = Math.ceilDiv(options.readConnectionCount, options.threadCount);
         int writerCount = Math.ceilDiv(options.writeConnectionCount, options.threadCount);
         if (tracker != null) {
             this.readers = new HotKeyPool(
                     tracker,
-                    new RoutedPool(context, tracker, Routes::viewHosts, clientIndex, readerCount, options.depth),
-                    new RoutedPool(context, tracker, Routes::hotKeyHosts, clientIndex, readerCount, options.depth));
+                    new RoutedPool(shared, tracker, Routes::viewHosts, clientIndex, readerCount, options.depth),
+                    new RoutedPool(shared, tracker, Routes::hotKeyHosts, clientIndex, readerCount, options.depth));
             // All pages of a partition may share one pipeline, which a result of any length would block.
             this.wholeHistoryReaders =
-                    new RoutedPool(context, tracker, Routes::viewHosts, clientIndex, 1, options.depth);
-            this.writers = new RoutedPool(context, tracker, Routes::shardHosts, clientIndex, writerCount, 1);
+                    new RoutedPool(shared, tracker, Routes::viewHosts, clientIndex, 1, options.depth);
+            this.writers = new RoutedPool(shared, tracker, Routes::shardHosts, clientIndex, writerCount, 1);
             this.routedTokenReaders =
                     new RoutedPool(context, tracker, Routes::viewHosts, clientIndex, 1, TOKEN_READ_DEPTH);
         } else {
-            this.readers = new SessionPool(context, clientIndex * readerCount, readerCount, options.depth);
+            this.readers = new SessionPool(shared, clientIndex * readerCount, readerCount, options.depth);
             this.wholeHistoryReaders = readers;
-            this.writers = new SessionPool(context, clientIndex * writerCount, writerCount, 1);
+            this.writers = new SessionPool(shared, clientIndex * writerCount, writerCount, 1);
             this.routedTokenReaders = null;
             int tokenReaderCount = Math.min(url.hosts().size(), MAX_TOKEN_CONNECTIONS);
             for (int i = 0; i < tokenReaderCount; i++) {
                 tokenReaders.add(new SessionPool(context, clientIndex * tokenReaderCount + i, 1, TOKEN_READ_DEPTH));
             }
         }
+        this.prober = options.sendsProbes && clientIndex % options.threadCount == 0
+                ? new Prober(context, this::onProbed)
+                : null;
         this.repricesBestSeller = clientIndex == 0 && Double.isFinite(options.readsPerWrite);
     }
 
@@ -165,6 +175,9 @@ final class ClientThread implements Closeable {
             nextTimeoutCheckNanos = now + TIMEOUT_CHECK_INTERVAL_NANOS;
             List.copyOf(context.selector().keys()).forEach(key -> ((ClientSession) key.attachment()).failIfSilent(now));
         }
+        if (prober != null) {
+            prober.sendIfDue(now);
+        }
         writers.dispatch(now);
         tokenReaders.forEach(pool -> pool.dispatch(now));
         if (routedTokenReaders != null) {
@@ -228,6 +241,11 @@ final class ClientThread implements Closeable {
         } else {
             recordOutcome(outcome);
         }
+    }
+
+    private void onProbed(long scheduledNanos) {
+        recording.recordLatency(
+                scheduledNanos - measurementStartNanos, Measure.PROBE, System.nanoTime() - scheduledNanos);
     }
 
     private RequestPool selectTokenReader(int avoidedHostIndex) {

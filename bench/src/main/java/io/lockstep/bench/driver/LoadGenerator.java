@@ -55,7 +55,7 @@ public final class LoadGenerator implements Closeable {
     }
 
     /** Saturates the server, then lowers an open-loop rate until the limits hold. Returns the last run. */
-    public Recording findCapacity() throws InterruptedException, ExecutionException {
+    public Recording findCapacity(Limits limits) throws InterruptedException, ExecutionException {
         Recording recording = runAtRate(0, options.warmupSeconds, SATURATION_SECONDS);
         Report report = recording.toReport();
         double saturatedRate = report.readsPerSecond() + report.writesPerSecond();
@@ -64,7 +64,7 @@ public final class LoadGenerator implements Closeable {
             recording =
                     runAtRate(saturatedRate * SEARCH_FRACTIONS[step], SEARCH_WARMUP_SECONDS, options.durationSeconds);
             report = recording.toReport();
-            List<String> exceeded = Limits.listExceeded(report);
+            List<String> exceeded = limits.listExceeded(report);
             if (exceeded.isEmpty()) {
                 break;
             }

@@ -88,6 +88,17 @@ public final class RunOptions {
             description = "Send each read to a replica of its view partition and each write to its shard's leader.")
     boolean routesRequests;
 
+    @Option(names = "--uniform-keys", description = "Draw customers and products uniformly instead of by Zipf's law.")
+    boolean hasUniformKeys;
+
+    @Option(
+            names = "--shared-token",
+            description = "Let the connections of each thread share one token, as those of the JDBC driver do.")
+    boolean sharesToken;
+
+    @Option(names = "--probe", description = "Also time SELECT 1, on a connection of its own to each host.")
+    boolean sendsProbes;
+
     @Option(names = "--seed", paramLabel = "N", description = "Selects the keys and values.")
     long seed = 1;
 

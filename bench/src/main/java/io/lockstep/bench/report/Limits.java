@@ -10,9 +10,20 @@ public final class Limits {
     private static final double PAGE_TAIL_LIMIT_MILLIS = 50;
     private static final double MAX_ERROR_FRACTION = 0.0001;
 
-    private Limits() {}
+    private static final double MAX_LOCAL_ROUND_TRIP_MILLIS = 1;
+    private static final int ALLOWED_ROUND_TRIPS = 8;
+    private static final double ALLOWED_CUT_INTERVALS_MILLIS = 2 * 6;
 
-    public static List<String> listExceeded(Report report) {
+    /** What a slow network adds to each latency limit. */
+    private final double allowanceMillis;
+
+    public Limits(double roundTripMillis) {
+        allowanceMillis = roundTripMillis < MAX_LOCAL_ROUND_TRIP_MILLIS
+                ? 0
+                : ALLOWED_ROUND_TRIPS * roundTripMillis + ALLOWED_CUT_INTERVALS_MILLIS;
+    }
+
+    public List<String> listExceeded(Report report) {
         List<String> exceeded = new ArrayList<>();
         report.total().latencies().forEach((measure, latency) -> {
             double worstWindowMillis = report.windows().stream()
@@ -21,11 +32,11 @@ public final class Limits {
                     .mapToDouble(Latency::p99Millis)
                     .max()
                     .orElse(0);
-            if (latency.p99Millis() > measure.p99LimitMillis) {
+            if (latency.p99Millis() > measure.p99LimitMillis + allowanceMillis) {
                 exceeded.add(describeLatency(measure + " p99", latency.p99Millis()));
-            } else if (measure.isPage && latency.p999Millis() > PAGE_TAIL_LIMIT_MILLIS) {
+            } else if (measure.isPage && latency.p999Millis() > PAGE_TAIL_LIMIT_MILLIS + allowanceMillis) {
                 exceeded.add(describeLatency(measure + " p99.9", latency.p999Millis()));
-            } else if (measure.isPage && worstWindowMillis > PAGE_TAIL_LIMIT_MILLIS) {
+            } else if (measure.isPage && worstWindowMillis > PAGE_TAIL_LIMIT_MILLIS + allowanceMillis) {
                 exceeded.add(describeLatency(measure + " p99 in one window", worstWindowMillis));
             }
         });

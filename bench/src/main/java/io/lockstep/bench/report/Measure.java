@@ -14,7 +14,9 @@ public enum Measure {
     TOKEN_READ(false, 25),
     BEST_SELLER_TOKEN_READ(false, 25),
     /** From a write's acknowledgement until a read without its token shows it. */
-    VISIBILITY(false, 100);
+    VISIBILITY(false, 100),
+    /** {@code SELECT 1}, which shows the latency that the machines and the network add by themselves. */
+    PROBE(false, Double.POSITIVE_INFINITY);
 
     final boolean isPage;
     final double p99LimitMillis;
@@ -22,6 +24,10 @@ public enum Measure {
     Measure(boolean isPage, double p99LimitMillis) {
         this.isPage = isPage;
         this.p99LimitMillis = p99LimitMillis;
+    }
+
+    boolean countsAsRead() {
+        return this != WRITE && this != VISIBILITY && this != PROBE;
     }
 
     @com.fasterxml.jackson.annotation.JsonValue

@@ -106,7 +106,7 @@ public final class Recording {
         }
 
         Report.Window summarize(double seconds) {
-            long readCount = countOperations(measure -> measure != Measure.WRITE && measure != Measure.VISIBILITY);
+            long readCount = countOperations(Measure::countsAsRead);
             return new Report.Window(
                     readCount / seconds,
                     countOperations(Measure.WRITE::equals) / seconds,

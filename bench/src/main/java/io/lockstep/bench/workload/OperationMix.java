@@ -32,13 +32,13 @@ public final class OperationMix {
     private long lastIdMicros;
 
     /** Creates the mix of {@code clientIndex}, which is unique among the threads of all processes. */
-    public OperationMix(Scale scale, RandomGenerator random, int clientIndex) {
+    public OperationMix(Scale scale, RandomGenerator random, int clientIndex, boolean hasUniformKeys) {
         checkArgument(clientIndex < MAX_CLIENT_COUNT, "a run has at most %s client threads", MAX_CLIENT_COUNT);
         this.scale = scale;
         this.random = random;
         this.clientIndex = clientIndex;
-        this.customers = new ZipfKeys(scale.customerCount(), 0.6);
-        this.products = new ZipfKeys(scale.productCount(), 0.99);
+        this.customers = new ZipfKeys(scale.customerCount(), hasUniformKeys ? 0 : 0.6);
+        this.products = new ZipfKeys(scale.productCount(), hasUniformKeys ? 0 : 0.99);
     }
 
     public Operation drawRead() {

@@ -12,6 +12,8 @@ public enum Query {
     ONE_ORDER("SELECT * FROM order_history WHERE customer_id = $1 AND order_id = $2"),
     SELLER_DASHBOARD("SELECT * FROM seller_dashboard WHERE seller_id = $1 ORDER BY order_id DESC LIMIT 20"),
     SET_SESSION("SELECT set_config('lockstep.session', $1, false)"),
+    MERGE_TOKEN("SELECT set_config('lockstep.token', $1, false)"),
+    PROBE("SELECT 1"),
     BEGIN("BEGIN"),
     COMMIT("COMMIT"),
     ROLLBACK("ROLLBACK"),
