@@ -254,7 +254,7 @@ public final class NodeTracker {
             }
         }
 
-        public Stream<ReplicaProgress> listProgress() {
+        Stream<ReplicaProgress> listProgress() {
             List<ReplicaProgress> older = complete == null ? List.of() : complete.status.replicas();
             return Stream.concat(
                     older.stream()
