@@ -10,8 +10,9 @@ import java.net.ServerSocket;
 /** A range of loopback ports, reserved against concurrent tests by holding the port just below it. */
 public final class PortRange implements Closeable {
     private static final int SIZE = 50;
-    private static final int LOWEST_PORT = 10_000;
-    private static final int HIGHEST_PORT = 20_000;
+    private static final int LOWEST_PORT = 20_000;
+    /** Linux gives outgoing connections the ports from 32,768, and one could take the port of a stopped node. */
+    private static final int HIGHEST_PORT = 32_000;
 
     private final ServerSocket reservation;
 
