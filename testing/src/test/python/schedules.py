@@ -1,4 +1,4 @@
-"""The faults, and the schedules of the seeds 7301 and 9137 in journal/fault-testing.md."""
+"""The faults, and the schedules of the seeds 7301 and 9137 in journal/design/fault-testing.md."""
 import os
 import random
 import signal

@@ -10,7 +10,7 @@ import java.util.Queue;
 /**
  * The connections of one event loop that have input to dispatch. They take bounded turns, in time slices between which
  * the loop does its other work, so that neither a long pipeline nor many clients delay replication and view
- * maintenance. The wait for a turn also measures overload. journal/overload.md has the measurements.
+ * maintenance. The wait for a turn also measures overload. journal/design/overload.md has the measurements.
  *
  * <p>Connections with a request or two have a queue and a slice of their own, so they do not wait behind pipelines.
  */

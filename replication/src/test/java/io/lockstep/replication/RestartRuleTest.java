@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** The schedules that break weaker restart rules; journal/restart-rule.md describes each. */
+/** The schedules that break weaker restart rules; journal/design/restart-rule.md describes each. */
 class RestartRuleTest {
     private static final int A = 0;
     private static final int B = 1;

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 /**
  * Every deliberate delay between a write's proposal and its cut. A replication round, a position report and a cut each
  * cost the same however few entries they carry, so they are spaced out as the load grows. A lightly loaded cluster never
- * waits. See journal/write-rounds.md and journal/cut-interval.md.
+ * waits. See journal/design/write-rounds.md and journal/design/cut-interval.md.
  *
  * @param minRoundIntervalNanos applies to every busy node. Those of a large cluster have few entries each, and their
  *     rounds would otherwise carry one entry.

@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * <p>A start has failed if the process ends without a shutdown before its replicas have caught up. After several failed
  * starts in a row, indexes are admitted one at a time, and each is durably listed as a suspect until it has caught up.
  * One that is listed at several crashes is quarantined, for longer each time. Without the cause of a crash, a node that
- * is killed repeatedly looks the same, so the first measures cost only time. See journal/crash-loops.md.
+ * is killed repeatedly looks the same, so the first measures cost only time. See journal/bugs/views/crash-loops.md.
  */
 final class CrashLoopGuard implements ReplicaAdmission {
     private static final Logger LOG = LoggerFactory.getLogger(CrashLoopGuard.class);

@@ -19,7 +19,7 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
     /** Room for the collector, and for one statement and one transaction at the size limits. */
     private static final long TARGET_UNASSIGNED_BYTES = 256L << 20;
 
-    /** G1's pauses exceed the latency limits, but ZGC stalls in a small, full heap; see journal/tail-latency.md. */
+    /** G1's pauses exceed the latency limits, but ZGC stalls in a small, full heap; see journal/design/tail-latency.md. */
     private static final long MIN_ZGC_PROCESS_BYTES = 6L << 30;
     /** What survives one young collection is mostly a cache entry, which further ones would only copy again. */
     private static final String TENURING_OPTION = "-XX:MaxTenuringThreshold=1";

@@ -21,7 +21,7 @@ import org.rocksdb.WriteOptions;
 
 /**
  * Writes sorted changes as a table file and links it into a database, which bypasses the memtable. See
- * journal/packed-shard.md.
+ * journal/design/packed-shard.md.
  */
 final class RocksIngestion {
     static final String TEMPORARY_FILE_NAME = "ingestion.tmp";

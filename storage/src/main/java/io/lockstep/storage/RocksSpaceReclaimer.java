@@ -16,7 +16,7 @@ import org.rocksdb.WriteOptions;
 
 /**
  * Frees the space of deleted keys on a disk that may have no room for a compaction, which writes all of its output
- * before it deletes its input. Nothing else may modify the database meanwhile. See journal/freeing-a-full-disk.md.
+ * before it deletes its input. Nothing else may modify the database meanwhile. See journal/bugs/disks-and-network/freeing-a-full-disk.md.
  */
 final class RocksSpaceReclaimer {
     /** What a compaction leaves free for the log. */

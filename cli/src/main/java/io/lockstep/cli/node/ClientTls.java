@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 final class ClientTls {
     private ClientTls() {}
 
-    /** SQL sessions use BoringSSL if it supports the platform and the key. See journal/client-encryption.md. */
+    /** SQL sessions use BoringSSL if it supports the platform and the key. See journal/design/client-encryption.md. */
     static ProcessConfig.TlsContexts loadContexts(File certificateFile, File keyFile) throws SSLException {
         var jdkContext = (JdkSslContext) loadContext(certificateFile, keyFile, SslProvider.JDK);
         SslContext sqlContext = jdkContext;

@@ -17,7 +17,7 @@ final class JvmOptions {
     /** On so few cores the compiler takes its time from the event loops, and has only one optimizing thread. */
     private static final int MAX_SMALL_NODE_LOOP_COUNT = 3;
 
-    /** Halves the compiler's work after a start, for up to 2% of the loops' speed. See journal/warm-up.md. */
+    /** Halves the compiler's work after a start, for up to 2% of the loops' speed. See journal/design/warm-up.md. */
     private static final List<String> SMALL_NODE_INLINING =
             List.of("-XX:InlineSmallCode=500", "-XX:FreqInlineSize=100");
 

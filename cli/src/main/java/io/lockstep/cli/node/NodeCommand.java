@@ -110,7 +110,8 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--threads", paramLabel = "N", description = "Event loops; one per core is best.")
     int loopCount = Math.min(Runtime.getRuntime().availableProcessors(), NodeRuntime.LANE_COUNT);
 
-    // Lowers the median write latency under load by about a third (journal/tail-latency.md). Off by default, because a
+    // Lowers the median write latency under load by about a third (journal/design/tail-latency.md). Off by default,
+    // because a
     // pinned loop cannot leave a core that another program keeps busy: turn it on where the node has its cores to
     // itself.
     @Option(
@@ -149,7 +150,7 @@ public final class NodeCommand implements Callable<Integer> {
     // Saves the CPU of encryption, and admits drivers that do not try TLS. Off by default, because the network can then
     // read
     // and change all data: turn it on where a tunnel or a service mesh encrypts the traffic
-    // (journal/client-encryption.md).
+    // (journal/design/client-encryption.md).
     @Option(names = "--allow-plaintext-clients", description = "Accept SQL sessions without TLS from beyond loopback.")
     boolean allowsPlaintextClients;
 

@@ -24,7 +24,7 @@ import java.util.Map;
 /**
  * Renews the lease under which this node answers statements. It comes from the controller's confirmed leader, from another
  * node that passes on the rest of its own, or from a majority of the shard nodes. Each grant names a cut, and counts only
- * once this node has that cut and is neither down nor suspended in its metadata. journal/serving-lease.md has the proof.
+ * once this node has that cut and is neither down nor suspended in its metadata. journal/design/serving-lease.md has the proof.
  */
 public final class ServingLease {
     /** Counted from before the request, so that no delay can extend a lease. */

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Marks the nodes whose event loops are delayed several times as long as those of the other nodes with the same roles.
- * An overloaded cluster therefore has no slow node. See journal/stragglers.md.
+ * An overloaded cluster therefore has no slow node. See journal/design/stragglers.md.
  */
 final class SlowNodeDetector {
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);

@@ -35,7 +35,7 @@ final class LeaderPlanner {
                 .flatMap(shard -> shard.targetVoters().stream())
                 .distinct()
                 .count();
-        // Where each node leads one shard, a second one overloads it; see journal/stragglers.md.
+        // Where each node leads one shard, a second one overloads it; see journal/design/stragglers.md.
         maxLeaderCount =
                 Math.max(1, DoubleMath.roundToInt(MAX_SHARE * shards.size() / voterCount, RoundingMode.HALF_DOWN));
     }

@@ -19,7 +19,7 @@ import java.util.List;
 
 /**
  * Keeps one kind of writes of one event loop from outrunning the views. While views lag, it admits writes as fast as the
- * views apply its earlier ones, corrected toward a target backlog. See journal/backpressure.md.
+ * views apply its earlier ones, corrected toward a target backlog. See journal/design/backpressure.md.
  */
 public final class WritePacer {
     private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);

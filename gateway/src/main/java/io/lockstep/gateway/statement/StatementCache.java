@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The recently used statements of one event loop, by text and declared parameter types. */
 public final class StatementCache {
-    /** The syntax, plans and evaluators of a statement, which grow with its text. See journal/large-catalogs.md. */
+    /** The syntax, plans and evaluators of a statement, which grow with its text. See journal/design/large-catalogs.md. */
     private static final int BYTES_PER_STATEMENT = 2048;
 
     private static final int BYTES_PER_CHARACTER = 32;

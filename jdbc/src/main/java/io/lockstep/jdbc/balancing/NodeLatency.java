@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
-/** Estimates how long one node takes to answer a read. Thread-safe. See journal/replica-choice.md. */
+/** Estimates how long one node takes to answer a read. Thread-safe. See journal/design/replica-choice.md. */
 public final class NodeLatency {
     private static final int SMOOTHING_SAMPLE_COUNT = 8;
 

@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Selects the few replicas of a partition among which one client chooses. See journal/replica-choice.md. */
+/** Selects the few replicas of a partition among which one client chooses. See journal/design/replica-choice.md. */
 public final class ReplicaCandidates {
     /** Bounds a client's sockets in a large cluster. */
     private static final int MAX_COUNT = 3;

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Bounds the socket writes of a node that has many subscribers. Sending costs one write for each, whatever the amount,
- * so such a node lets the frames of several stages and cuts accumulate. See journal/projector-scale-out.md.
+ * so such a node lets the frames of several stages and cuts accumulate. See journal/design/projector-scale-out.md.
  */
 final class SendPacer {
     private static final int FREE_SUBSCRIBER_COUNT = 4;

@@ -9,7 +9,7 @@ import io.lockstep.runtime.memory.LruCache;
 
 /**
  * An endpoint of a shard client or host that sends through a third node to the peers to which it has no link. A relay only
- * loses, delays or reorders messages, as any link may. See journal/one-cut-link.md.
+ * loses, delays or reorders messages, as any link may. See journal/bugs/disks-and-network/one-cut-link.md.
  */
 public final class RelayingEndpoint implements Endpoint {
     private static final int MAX_RELAYED_PEER_COUNT = 4096;

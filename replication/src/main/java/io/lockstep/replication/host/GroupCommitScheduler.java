@@ -9,7 +9,7 @@ import java.util.Set;
  *
  * <p>Peers keep their rounds aligned by a logical clock: a node that receives entries of a later round starts that
  * round at once. Each node sends its proposals, waits for those of its peers, and syncs all of them together, so an
- * entry waits for a round only at its leader. journal/write-rounds.md has the measurements.
+ * entry waits for a round only at its leader. journal/design/write-rounds.md has the measurements.
  */
 final class GroupCommitScheduler {
 

@@ -1,6 +1,6 @@
 package io.lockstep.replication.raft;
 
-/** How well a replica's storage can serve a leader, from best to worst. See journal/degraded-disk-leader.md. */
+/** How well a replica's storage can serve a leader, from best to worst. See journal/bugs/disks-and-network/degraded-disk-leader.md. */
 public enum DiskHealth {
     FAST,
     /** The gap between the thresholds keeps replicas with similar disks from exchanging the leadership. */

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * <p>The earlier process may still be running. A peer replies only once it has stored the asker's {@link FencingToken},
  * and ignores that process from then on.
  *
- * <p>See docs/replication.md for the rule and journal/restart-rule.md for the counterexamples to weaker ones.
+ * <p>See docs/replication.md for the rule and journal/design/restart-rule.md for the counterexamples to weaker ones.
  */
 final class RestartRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(RestartRecovery.class);

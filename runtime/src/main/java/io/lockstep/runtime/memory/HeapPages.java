@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Backs ZGC's heap with huge pages before requests touch it. The heap is a shared memory file, for which the JVM's own
- * option usually has no effect, and in a virtual machine page faults and TLB misses are slow. See journal/collector.md.
+ * option usually has no effect, and in a virtual machine page faults and TLB misses are slow. See journal/design/collector.md.
  */
 public final class HeapPages {
     private static final Logger LOG = LoggerFactory.getLogger(HeapPages.class);

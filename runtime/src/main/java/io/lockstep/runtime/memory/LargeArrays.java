@@ -7,7 +7,7 @@ import java.util.IdentityHashMap;
 /**
  * Counts the large arrays that are on their way through a node's logs and links. They are passed by reference, so each
  * counts once, however many queues hold it. A holder must release an array without first waiting for the pool.
- * Thread-safe; a small array costs one comparison. See journal/large-values.md.
+ * Thread-safe; a small array costs one comparison. See journal/design/large-values.md.
  */
 public final class LargeArrays {
     /** Smaller arrays are bounded by the windows of their streams. */

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /**
  * Limits the sum of several pools, because a small node cannot set aside the largest item of every kind. Work holds one pool
  * while it waits for another, so a strict limit would deadlock. Instead a large request waits at a limit, and one at a time
- * is granted anyway after a delay. Thread-safe. See journal/memory-reserve.md.
+ * is granted anyway after a delay. Thread-safe. See journal/design/memory-reserve.md.
  *
  * <ul>
  * <li>The soft limit is 1.5 times the capacity, and applies to the pools of {@link #createPool}.

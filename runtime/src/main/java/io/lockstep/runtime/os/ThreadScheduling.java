@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Tells the Linux scheduler which threads a request waits for. With one event loop per core, any other busy thread
  * would otherwise take half of a loop's time. Java's priorities have no effect on Linux and cannot reach native
- * threads, so threads are found by name. journal/tail-latency.md has the measurements.
+ * threads, so threads are found by name. journal/design/tail-latency.md has the measurements.
  */
 public final class ThreadScheduling {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadScheduling.class);
@@ -31,7 +31,7 @@ public final class ThreadScheduling {
 
     // Niceness 5 gets a quarter of a contended core, 8 a seventh and 13 a twentieth. Other programs shrink those
     // shares,
-    // so only compaction, for which no write waits, gets the least; see journal/fault-testing.md.
+    // so only compaction, for which no write waits, gets the least; see journal/design/fault-testing.md.
     private static final List<Policy> POLICIES = List.of(
             new Policy("blocking-", 0, 100),
             new Policy(LOOP_NAME_PREFIX, 0, 500),

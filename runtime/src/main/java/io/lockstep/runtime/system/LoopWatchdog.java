@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ends a node on which one task of an event loop does not finish, and stores the task's owner. It measures the CPU time
- * of the loop's thread, which a pause, a garbage collection or a busy machine does not raise. See journal/stuck-loops.md.
+ * of the loop's thread, which a pause, a garbage collection or a busy machine does not raise. See journal/design/stuck-loops.md.
  */
 final class LoopWatchdog {
     /** Exceeds the time for which a request waits for a leader, so its resends normally end before a node restarts. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>In a computation, when it is cancelled or has to wait for memory.
  * </ul>
  *
- * See journal/work-meter.md.
+ * See journal/design/work-meter.md.
  */
 public final class WorkMeter {
     /** The most work that one step may do on an event loop. */

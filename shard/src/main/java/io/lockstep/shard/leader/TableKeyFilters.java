@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Puts all primary keys of a leader's tables that receive many insertions into the lane's {@link KeyFilter}. Every
  * insertion looks up an absent key, which costs the store more than the rest of the statement; see
- * journal/shard-write-path.md.
+ * journal/design/shard-write-path.md.
  *
  * <p>That needs a scan of the table. The scan pauses after a number of rows proportional to the insertions so far, and
  * continues after twice as many, so a large table with few insertions costs little.

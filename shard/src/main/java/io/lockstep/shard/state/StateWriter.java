@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes applied entries behind to the store: those of all shards together, sorted, in one durable ingestion. The more
- * changes it has, the less each costs, also in later compactions; see journal/packed-shard.md. All modifications of the
+ * changes it has, the less each costs, also in later compactions; see journal/design/packed-shard.md. All modifications of the
  * store run off the loop, one at a time, in the order of submission.
  */
 public final class StateWriter {

@@ -8,7 +8,7 @@ import java.util.Set;
 
 /**
  * The functions whose implementation under an earlier {@link FeatureVersion} this release no longer has. Whatever they
- * computed must be computed again. See journal/stored-definitions.md.
+ * computed must be computed again. See journal/design/stored-definitions.md.
  */
 public final class SqlSemantics {
     /**

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a match among its groups as PostgreSQL does: from left to right, each part takes the longest text that lets the rest match.
- * RE2 prefers the earlier alternative instead. See journal/regex-groups.md.
+ * RE2 prefers the earlier alternative instead. See journal/bugs/sql/regex-groups.md.
  */
 final class RegexGroups {
     /** Records the groups of a part that is known to match {@code text[start, end)}. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes the applied frames of one replica durable: it logs them continuously, and replaces the log with a checkpoint
  * when that is worth its cost. A checkpoint is paced, so that it does not delay the fsync of the Raft log. See
- * journal/background-storage.md.
+ * journal/design/background-storage.md.
  */
 public final class Checkpointer {
     /** Bounds the replay time after a crash. */

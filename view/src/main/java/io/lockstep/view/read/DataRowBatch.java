@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
 /**
  * Builds several DataRow messages for one reader, a column at a time. Each {@code write} method converts the next
  * {@link RowCodec} field of every row to a length and a text or binary value. Such a loop needs no dispatch, keeps its
- * state in registers and has predictable branches; journal/view-hot-paths.md compares it with encoding row by row.
+ * state in registers and has predictable branches; journal/design/view-hot-paths.md compares it with encoding row by row.
  */
 final class DataRowBatch {
     private static final byte DATA_ROW_TYPE = 'D';

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a replica from one checkpoint: it replays the frame log, then follows the stream, and publishes each complete cut.
- * It applies a few frames on the event loop, and a backlog on another thread, so that replicas catch up in parallel. See journal/bulk-load.md.
+ * It applies a few frames on the event loop, and a backlog on another thread, so that replicas catch up in parallel. See journal/design/bulk-load.md.
  */
 public final class ReplicaWriter implements StreamSubscriber.Listener {
     /** One step applies about this much, so that other work on the event loop waits about a millisecond. */

@@ -21,7 +21,7 @@ import java.nio.ByteOrder;
  * </pre>
  *
  * {@link EntryCursor} describes an entry. Numbers are little-endian, and a block on disk has no gap. The <em>fences</em>
- * never change: the keys in {@code [lower, upper)} belong to the chunk for as long as it exists, and others may too. See journal/view-in-place.md.
+ * never change: the keys in {@code [lower, upper)} belong to the chunk for as long as it exists, and others may too. See journal/design/view-in-place.md.
  */
 final class BlockFormat {
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stores the wide rows of a replica in small immutable blocks. A chunk or bucket holds only a <em>reference</em>:
  * {@link RowCodec#RESERVED_TAG} and the SHA-256 of the row. So no block, separator or continuation key grows with the
- * width of rows, and all replicas sort references alike. See journal/view-memory-bounds.md.
+ * width of rows, and all replicas sort references alike. See journal/design/view-memory-bounds.md.
  */
 public final class OverflowTable extends VersionedTable {
     /** Part of the stored format. */

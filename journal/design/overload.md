@@ -1,0 +1,40 @@
+# Scheduling clients, and refusing the excess
+
+## Problem
+
+A connection ran all its statements as soon as its bytes arrived. Replication and view maintenance share those event
+loops, and a write needs about seven of their iterations, so at saturation a write took 50 ms. Under overload nothing
+was refused: the excess waited in socket buffers, where the server could not see it.
+
+## Turns
+
+Client input now waits in one queue per loop (`DispatchQueue`). A turn is at most 256 protocol messages, and turns run in
+time slices after the loop's other work. We changed the slice every 4 s within one saturated run, and took the median of
+three windows for each. The machine was shared, so only the medians of latency stand out of the noise.
+
+| Slice | Reads/s | Page p50, ms | Write p50, ms | Token read p50, ms |
+| --- | ---: | ---: | ---: | ---: |
+| Unlimited, as before | 97,000 | 5.3 | 47 | 89 |
+| 1 ms | 131,000 | 5.0 | 32 | 39 |
+| 250 µs | 113,000 | 5.2 | 19 | 21 |
+| 100 µs, after up to three rounds of other tasks | 125,000 | 4.2 | 19 | 20 |
+
+A fixed slice of 150 µs was wrong in the other direction: other tasks have slices of a millisecond or more, which would
+leave clients a twentieth of a loop during a build. A slice now lasts as long as the work before it, from 150 µs to 1 ms.
+That change was not measured by itself.
+
+## What counts as overload
+
+| Signal | Why not |
+| --- | --- |
+| The age of a statement | One client's own long pipeline or batch makes statements old. Backpressure is the right answer to that |
+| The wait for a turn | A pause, or code that is not compiled yet, would fail the statements of a few hundred ordinary clients |
+| **The wait for a turn, and the work that caused it** | Chosen: over 50 ms, behind more than 25,000 messages |
+
+Only the third was built. Its first limit, 12,000 messages, refused a closed loop of 10,000 connections; those now fit on a
+node with two event loops. The refusal goes to a transaction's first read or write. Refusing `BEGIN` would run the
+statements pipelined behind it in autocommit, and refusing `SET lockstep.token` would let the next read be stale.
+
+A client that limits its statements in flight, as a pool does, is never refused; its excess waits in the client. The first
+overload test had 768 reads in flight, so it could not have shown a refusal. The result of a test with enough connections is in
+[docs/guarantees.md](../../docs/guarantees.md).
