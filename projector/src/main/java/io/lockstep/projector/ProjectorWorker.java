@@ -10,13 +10,13 @@ import io.lockstep.projector.output.StreamPublisher;
 import io.lockstep.projector.stage.StageId;
 import io.lockstep.projector.stage.StageScheduler;
 import io.lockstep.projector.stage.StageServices;
+import io.lockstep.projector.stage.StepTimers;
 import io.lockstep.projector.state.CacheBudget;
 import io.lockstep.projector.state.StateCache;
 import io.lockstep.projector.state.StoreUpdate;
 import io.lockstep.projector.state.StoreWriter;
 import io.lockstep.protocol.StuckTaskErrors;
 import io.lockstep.protocol.cluster.ClusterView;
-import io.lockstep.protocol.cluster.CutAgeTimer;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaFailures;
@@ -26,7 +26,6 @@ import io.lockstep.protocol.stream.StreamSubscriber;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
-import io.lockstep.runtime.WriteStage;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.runtime.work.TaskOwner;
@@ -165,21 +164,14 @@ final class ProjectorWorker {
         RpcEndpoint rpc = RpcEndpoint.bindClient(runtime.network(), lane);
         var cache = new StateCache(store, resources.cacheBudget());
         var publisher = new StreamPublisher(rpc.endpoint());
-        var projectionTimer = new CutAgeTimer(WriteStage.PROJECTION, runtime.metrics(), loop, cluster);
+        var stepTimers = new StepTimers(runtime.metrics(), loop, cluster.cutArrivals());
         // The cache leaves a quarter of the role's memory, and a write holds a copy of its state and frames.
         MemoryPool excessPool = runtime.largeArrays()
                 .getPool()
                 .createTransientSibling("projector_writes", resources.dirtyBudgetBytes() / 4, /* copyCount= */ 2);
         int maxValueBytes = resources.memory().computeMaxValueBytes(workerCount);
         var scheduler = new StageScheduler(
-                loop,
-                cluster,
-                cache,
-                publisher,
-                projectionTimer,
-                resources.dirtyBudgetBytes(),
-                excessPool,
-                maxValueBytes);
+                loop, cluster, cache, publisher, stepTimers, resources.dirtyBudgetBytes(), excessPool, maxValueBytes);
         var writer = new StoreWriter(loop, store, failure -> {
             stopReplicas(failure);
             resources.onStoreFailure().accept(failure);

@@ -1,5 +1,6 @@
 package io.lockstep.controller.agent;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.controller.feed.FeedMessage;
@@ -13,7 +14,6 @@ import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Cut;
-import io.lockstep.protocol.cluster.CutAgeTimer;
 import io.lockstep.protocol.cluster.CutCodec;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.MutableClusterView;
@@ -25,6 +25,7 @@ import io.lockstep.runtime.Network;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.PeerAdmission.Registration;
 import io.lockstep.runtime.WriteStage;
+import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -48,7 +49,7 @@ final class ClusterFeed {
     private final Endpoint endpoint;
     private final EventLoop loop;
     private final Network network;
-    private final CutAgeTimer cutTimer;
+    private final Timer cutTimer;
     private final MutableClusterView view;
     private final Supplier<NodeStatus> completeStatusSource;
     private final Function<Set<Long>, NodeStatus> buildStatusSource;
@@ -71,7 +72,7 @@ final class ClusterFeed {
         this.endpoint = endpoint;
         this.loop = endpoint.loop();
         this.network = runtime.network();
-        this.cutTimer = new CutAgeTimer(WriteStage.CUT, runtime.metrics(), loop, view);
+        this.cutTimer = WriteStage.CUT.registerTimer(runtime.metrics());
         this.view = view;
         this.completeStatusSource = completeStatusSource;
         this.buildStatusSource = buildStatusSource;
@@ -191,8 +192,13 @@ final class ClusterFeed {
 
     private void publishIfNew(Cut cut) {
         if (cut.number() > view.latestCut().number()) {
+            view.cutArrivals().recordArrival(cut.number(), loop.nowNanos());
             view.publishCut(cut);
-            cutTimer.advanceTo(cut.number());
+            if (WriteStage.isSampled(cut.number())
+                    && view.metadata().controller().leaderId()
+                            == endpoint.address().nodeId()) {
+                cutTimer.record(loop.wallClockMicros() - cut.timeMicros(), MICROSECONDS);
+            }
         }
     }
 

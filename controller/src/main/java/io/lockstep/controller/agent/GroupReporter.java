@@ -1,6 +1,6 @@
 package io.lockstep.controller.agent;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lockstep.controller.feed.CommitList;
 import io.lockstep.controller.feed.FeedMessage;
@@ -50,7 +50,7 @@ final class GroupReporter {
     private volatile long appliedCutNumber;
 
     /** A commit that cut {@code previousCutNumber} does not cover. */
-    private record SampledCommit(int shardId, long index, long previousCutNumber, long timeMicros) {}
+    private record SampledCommit(int shardId, long index, long previousCutNumber, long timeNanos) {}
 
     GroupReporter(NodeRuntime runtime, ClusterView view, ReplicationHost replication) {
         this.endpoint = runtime.network().bindEphemeral(replication.lane(), (_, _) -> {});
@@ -90,12 +90,13 @@ final class GroupReporter {
             while (covering != null && !covering.covers(sample.shardId(), sample.index())) {
                 covering = view.findCut(covering.number() + 1);
             }
-            if (covering != null) {
-                reportTimer.record(covering.timeMicros() - sample.timeMicros(), MICROSECONDS);
+            Long arrivalNanos = covering == null ? null : view.cutArrivals().findArrivalNanos(covering.number());
+            if (arrivalNanos != null) {
+                reportTimer.record(arrivalNanos - sample.timeNanos(), NANOSECONDS);
             }
         }
         if (sampledCommit == null && WriteStage.isSampled(cut.number())) {
-            sampledCommit = new SampledCommit(shardId, index, cut.number(), loop.wallClockMicros());
+            sampledCommit = new SampledCommit(shardId, index, cut.number(), loop.nowNanos());
         }
     }
 

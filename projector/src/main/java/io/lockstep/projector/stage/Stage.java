@@ -443,7 +443,10 @@ public final class Stage implements StepContext, SharedWatermark.Member {
                 return isSliceOver ? Outcome.YIELDED : Outcome.WAITING;
             }
             output.completeCuts(stepCut);
-            lastActiveCut = isInStep ? stepCut : lastActiveCut;
+            if (isInStep) {
+                lastActiveCut = stepCut;
+                services.scheduler().getStepTimers().recordEnd(depth, stepCut);
+            }
             isInStep = false;
             stepRunningNanos = 0;
             if (sharedWatermark != null) {
@@ -470,6 +473,9 @@ public final class Stage implements StepContext, SharedWatermark.Member {
             return false;
         }
         isInStep = readiness == StageInput.Readiness.CHANGED || isInitialStep();
+        if (isInStep) {
+            services.scheduler().getStepTimers().recordStart(depth, stepCut);
+        }
         if (stepCut > completedCut + 1) {
             output.completeCuts(stepCut - 1);
         }

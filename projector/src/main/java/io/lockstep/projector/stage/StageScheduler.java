@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lockstep.projector.output.StreamPublisher;
 import io.lockstep.projector.state.StateCache;
 import io.lockstep.protocol.cluster.ClusterView;
-import io.lockstep.protocol.cluster.CutAgeTimer;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.memory.MemoryReservation;
@@ -36,7 +35,7 @@ public final class StageScheduler {
     private final EventLoop loop;
     private final StateCache cache;
     private final StreamPublisher publisher;
-    private final CutAgeTimer projectionTimer;
+    private final StepTimers stepTimers;
     private final long dirtyBudgetBytes;
     private final MemoryReservation excessMemory;
     private final long maxUncountedBytes;
@@ -67,7 +66,7 @@ public final class StageScheduler {
             ClusterView cluster,
             StateCache cache,
             StreamPublisher publisher,
-            CutAgeTimer projectionTimer,
+            StepTimers stepTimers,
             long dirtyBudgetBytes,
             MemoryPool excessPool,
             int maxValueBytes) {
@@ -81,7 +80,7 @@ public final class StageScheduler {
         progress = new StageProgress(this, cluster, publisher);
         this.cache = cache;
         this.publisher = publisher;
-        this.projectionTimer = projectionTimer;
+        this.stepTimers = stepTimers;
         this.dirtyBudgetBytes = dirtyBudgetBytes;
         sendPacer = new SendPacer(loop.nowNanos());
     }
@@ -120,6 +119,10 @@ public final class StageScheduler {
 
     EventLoop getLoop() {
         return loop;
+    }
+
+    StepTimers getStepTimers() {
+        return stepTimers;
     }
 
     long getNowNanos() {
@@ -205,15 +208,12 @@ public final class StageScheduler {
             }
         }
         wokenStages.clear();
-        long completedCut = 0;
         for (Stage stage : runnableStages) {
             if (!backloggedStages.contains(stage)) {
                 runSlice(stage);
-                completedCut = Math.max(completedCut, stage.completedCut());
             }
         }
         finishRound(0);
-        projectionTimer.advanceTo(completedCut);
     }
 
     /** Each reason to stop schedules another round when it ends. */

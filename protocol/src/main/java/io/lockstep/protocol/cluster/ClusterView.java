@@ -20,6 +20,8 @@ public interface ClusterView {
     @Nullable
     Cut findCut(long number);
 
+    CutArrivals cutArrivals();
+
     ViewBacklog viewBacklog();
 
     StoredCatalogVersion storedCatalogVersion();

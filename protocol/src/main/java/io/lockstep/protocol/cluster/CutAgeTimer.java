@@ -1,13 +1,12 @@
 package io.lockstep.protocol.cluster;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.WriteStage;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
 
-/** Records how old the sampled cuts are when they pass one {@link WriteStage}. */
+/** Records how long after their arrival on this node the sampled cuts pass one {@link WriteStage}. */
 public final class CutAgeTimer {
     /** Bounds the work after a jump. */
     private static final int MAX_CUTS_PER_CALL = 256;
@@ -25,14 +24,15 @@ public final class CutAgeTimer {
         this.lastCutNumber = cluster.latestCut().number();
     }
 
-    /** Signals that all cuts up to {@code cutNumber} have passed. Each is recorded once, when this node knows it. */
+    /** Signals that all cuts up to {@code cutNumber} have passed. One that has not arrived yet has the age 0. */
     public void advanceTo(long cutNumber) {
-        long knownNumber = Math.min(cutNumber, cluster.latestCut().number());
-        lastCutNumber = Math.max(lastCutNumber, knownNumber - MAX_CUTS_PER_CALL);
-        while (lastCutNumber < knownNumber) {
-            Cut cut = WriteStage.isSampled(++lastCutNumber) ? cluster.findCut(lastCutNumber) : null;
-            if (cut != null) {
-                timer.record(loop.wallClockMicros() - cut.timeMicros(), MICROSECONDS);
+        long latestNumber = cluster.latestCut().number();
+        lastCutNumber = Math.max(lastCutNumber, cutNumber - MAX_CUTS_PER_CALL);
+        while (lastCutNumber < cutNumber) {
+            if (++lastCutNumber <= latestNumber) {
+                cluster.cutArrivals().recordAge(timer, lastCutNumber, loop);
+            } else if (WriteStage.isSampled(lastCutNumber)) {
+                timer.record(Duration.ZERO);
             }
         }
     }

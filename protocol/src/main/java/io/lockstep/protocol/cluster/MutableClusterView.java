@@ -18,6 +18,7 @@ public final class MutableClusterView implements ClusterView {
     private final List<Listener> cutListeners = new CopyOnWriteArrayList<>();
     private final List<Listener> metadataListeners = new CopyOnWriteArrayList<>();
     private final StoredCatalogVersion storedCatalogVersion = new StoredCatalogVersion();
+    private final CutArrivals cutArrivals = new CutArrivals();
     private final long incarnation;
     private volatile ClusterMetadata metadata;
     private volatile Cut latestCut;
@@ -98,6 +99,11 @@ public final class MutableClusterView implements ClusterView {
     public @Nullable Cut findCut(long number) {
         Cut cut = recentCuts.get(computeSlot(number));
         return cut != null && cut.number() == number ? cut : null;
+    }
+
+    @Override
+    public CutArrivals cutArrivals() {
+        return cutArrivals;
     }
 
     @Override

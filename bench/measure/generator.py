@@ -1,0 +1,151 @@
+"""The part of a load generator. The first one also leads the run: it starts each step, loads the data and verifies."""
+
+import math
+import os
+import shlex
+import subprocess
+import threading
+import time
+from dataclasses import asdict
+
+from announcements import Announcement, Announcer, follow_announcements
+from hosts import Context, sleep_until
+from sampler import INTERVAL_SECONDS, Counters, measure_round_trip_millis, start_sampler
+from schedule import Step
+
+READY_TIMEOUT_SECONDS = 600
+MAX_LOAD_CONNECTIONS = 96
+
+
+class Generator:
+    def __init__(self, context: Context, generator_index: int) -> None:
+        self.context = context
+        self.generator_index = generator_index
+        self.processes: list[subprocess.Popen[bytes]] = []
+        self.lockstep_pid: int | None = None
+
+    def read_counters(self) -> tuple[int | None, Counters]:
+        return self.lockstep_pid, {}
+
+    def start_command(self, step_index: int, command: list[str]) -> subprocess.Popen[bytes]:
+        environment = {**os.environ, "LOCKSTEP_URL": self.context.format_url()}
+        with (self.context.output_directory / f"step-{step_index}.log").open("a") as log:
+            process = subprocess.Popen(command, stdout=log, stderr=log, stdin=subprocess.DEVNULL, env=environment)
+        self.processes.append(process)
+        return process
+
+    def run_lockstep(self, step_index: int, arguments: list[str]) -> int:
+        process = self.start_command(step_index, [str(self.context.launcher), *arguments])
+        self.lockstep_pid = process.pid
+        return process.wait()
+
+    def run_sql(self, step_index: int, sql: str, start_time: float) -> int:
+        sleep_until(start_time)
+        command = ["bash", "-c", 'exec psql --no-psqlrc --command="$0" "$LOCKSTEP_URL"', sql]
+        exit_code = self.start_command(step_index, command).wait()
+        self.context.record_event("sql", step_index=step_index, start_time=start_time, exit_code=exit_code)
+        return exit_code
+
+    def send_traffic(self, step: Step, announcement: Announcement) -> int:
+        schedule = self.context.schedule
+        report_path = self.context.output_directory / f"step-{announcement.step_index}.json"
+        exit_code = self.run_lockstep(
+            announcement.step_index,
+            ["bench", "run", "--skip-verify", "--probe", *schedule.list_size_options()]
+            + shlex.split(schedule.client_options if step.client_options is None else step.client_options)
+            + [
+                f"--rate={schedule.rate * step.rate_share / len(self.context.generators)}",
+                f"--warmup={step.warmup}",
+                f"--duration={step.seconds}",
+                f"--window={step.window}",
+                f"--seed={schedule.seed * len(schedule.steps) + announcement.step_index}",
+                f"--process-index={self.generator_index}",
+                f"--start-at={announcement.start_time}",
+                f"--output={report_path}",
+            ],
+        )
+        report_path.with_suffix(".html").unlink(missing_ok=True)
+        return exit_code
+
+    def lead_step(self, step: Step, announcement: Announcement) -> int:
+        schedule, step_index = self.context.schedule, announcement.step_index
+        if step.kind == "traffic":
+            if step.sql:
+                arguments = (step_index, step.sql, announcement.start_time + step.warmup)
+                threading.Thread(target=self.run_sql, args=arguments, daemon=True).start()
+            return self.send_traffic(step, announcement)
+        sleep_until(announcement.start_time)
+        if step.kind == "load":
+            return self.run_lockstep(
+                step_index,
+                ["bench", "load", *schedule.list_size_options()]
+                + [
+                    f"--best-seller-orders={schedule.best_seller_orders}",
+                    f"--connections={min(2 * len(self.context.servers), MAX_LOAD_CONNECTIONS)}",
+                    f"--seed={schedule.seed}",
+                ],
+            )
+        if step.kind == "verify":
+            return self.run_lockstep(step_index, ["verify"])
+        return self.run_sql(step_index, step.sql or "", announcement.start_time)
+
+    def lead_run(self) -> None:
+        context = self.context
+        announcer = Announcer(context.generators[0].port)
+        try:
+            self.wait_for_servers()
+            round_trip_millis = measure_round_trip_millis(context.servers)
+            context.record_event(
+                "run",
+                schedule=asdict(context.schedule),
+                generator_count=len(context.generators),
+                round_trip_millis=round_trip_millis,
+            )
+            for step_index, step in enumerate(context.schedule.steps):
+                announcer.wait_for_generators(len(context.generators) - 1)
+                announcement = self.create_announcement(step_index, step)
+                announcer.announce(announcement)
+                print(f"{time.strftime('%X')} step {step_index}: {step.name}", flush=True)
+                exit_code = self.lead_step(step, announcement)
+                context.record_event("step", **asdict(announcement), exit_code=exit_code)
+                if exit_code != 0 and step.kind == "load":
+                    raise SystemExit(f"the load failed; see step-{step_index}.log in {context.output_directory}")
+            announcer.wait_for_generators(len(context.generators) - 1)
+            time.sleep(INTERVAL_SECONDS)
+        finally:
+            announcer.announce(Announcement(len(context.schedule.steps)))
+            # Lets the hosts fetch that announcement.
+            time.sleep(2)
+
+    def create_announcement(self, step_index: int, step: Step) -> Announcement:
+        servers = self.context.servers if step.faults else []
+        state_sizes = [server.fetch_metrics().get("projector_cache_bytes", 0) for server in servers] or [0]
+        delay_seconds = self.context.schedule.connect_seconds if step.kind == "traffic" else 0
+        return Announcement(step_index, math.ceil(time.time() + delay_seconds), state_sizes.index(max(state_sizes)))
+
+    def wait_for_servers(self) -> None:
+        deadline = time.monotonic() + READY_TIMEOUT_SECONDS
+        for server in self.context.servers:
+            while not server.is_ready():
+                if time.monotonic() > deadline:
+                    raise SystemExit(f"{server} is not ready after {READY_TIMEOUT_SECONDS} s; see its node.log")
+                time.sleep(0.5)
+
+    def follow_run(self) -> None:
+        for announcement in follow_announcements(self.context, self.generator_index):
+            step = self.context.schedule.steps[announcement.step_index]
+            if step.kind == "traffic":
+                self.send_traffic(step, announcement)
+
+
+def run_generator(context: Context, generator_index: int) -> None:
+    generator = Generator(context, generator_index)
+    start_sampler(context.output_directory, generator.read_counters)
+    try:
+        if generator_index == 0:
+            generator.lead_run()
+        else:
+            generator.follow_run()
+    finally:
+        for process in generator.processes:
+            process.kill()
