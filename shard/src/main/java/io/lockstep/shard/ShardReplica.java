@@ -8,6 +8,7 @@ import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.protocol.shard.EntryFormat;
+import io.lockstep.protocol.shard.EntryKind;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.LeaderStatus;
 import io.lockstep.protocol.shard.ShardMessage.Request;
@@ -161,7 +162,7 @@ final class ShardReplica implements StateMachine {
     @Override
     public boolean canAppend(EntryView entry) {
         boolean isCatalogVersion =
-                entry.isCommand() && !EntryFormat.isTransaction(entry.array(), entry.offset(), entry.length());
+                EntryKind.fromPayload(entry.array(), entry.offset(), entry.length()) == EntryKind.CATALOG_VERSION;
         return context.cluster()
                 .storedCatalogVersion()
                 .requireVersion(

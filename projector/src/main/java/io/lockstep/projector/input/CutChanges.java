@@ -2,6 +2,7 @@ package io.lockstep.projector.input;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.protocol.shard.CutAssembler;
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.runtime.memory.MemoryPool;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * The changes between two consecutive cuts on the shards of one partition, by table, in shard and log order. What does
  * not fit in the pool continues in a {@link SpillFile}. It is freed when its last user calls {@link #release}.
  */
-final class CutChanges {
+final class CutChanges implements CutAssembler.Sink {
     private static final Logger LOG = LoggerFactory.getLogger(CutChanges.class);
 
     /** Allows for the {@link ChangeList} of an entry with narrow rows. */
@@ -53,16 +54,18 @@ final class CutChanges {
     }
 
     /** Returns false while a write is running, whose end notifies the inputs. */
-    boolean acceptsEntry() {
+    @Override
+    public boolean acceptsEntry() {
         if (spillFailure != null) {
             throw new InputUnavailableException("cannot spill a cut to disk: " + spillFailure);
         }
         return !isSpilling;
     }
 
-    void addEntry(byte[] payload) {
+    @Override
+    public void addEntry(byte[] payload) {
         if (spillFile == null && tryReserve((long) payload.length * HEAP_BYTES_PER_ENTRY_BYTE)) {
-            cursor.wrapEntry(payload, 0, payload.length);
+            cursor.wrapCutEntry(payload);
             while (cursor.next()) {
                 getOrCreateChanges(cursor.storageId()).add(cursor);
             }
@@ -77,8 +80,8 @@ final class CutChanges {
         }
     }
 
-    /** Call it after the last entry, until it returns true. */
-    boolean finish() {
+    @Override
+    public boolean finish() {
         if (!unspilledPayloads.isEmpty()) {
             spillEntries();
         }

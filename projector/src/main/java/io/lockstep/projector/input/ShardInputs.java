@@ -3,6 +3,7 @@ package io.lockstep.projector.input;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.ControllerClient;
 import io.lockstep.protocol.shard.ChangeStreamClient;
+import io.lockstep.protocol.shard.CutAssembler;
 import io.lockstep.protocol.shard.ShardScanner;
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.EventLoop;
@@ -37,9 +38,9 @@ public final class ShardInputs {
     private final long maxWindowBytes;
     private final ClusterView cluster;
     private final Runnable onProgress;
-    private final ChangeStreamClient changeStreams;
+    private final CutAssembler.Context assemblerContext;
     private final ShardScanner scanner;
-    private final ControllerClient controller;
+
     private final List<CutReader> readers = new ArrayList<>();
 
     /** By storage id, because successive cuts have similar numbers of changes of a table. */
@@ -61,9 +62,15 @@ public final class ShardInputs {
         maxWindowBytes = Math.clamp(memoryBytes / WINDOWS_PER_BUDGET, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         this.cluster = cluster;
         this.onProgress = onProgress;
-        changeStreams = new ChangeStreamClient(runtime, lane, cluster, onProgress);
+        var changeStreams = new ChangeStreamClient(runtime, lane, cluster, onProgress);
         scanner = new ShardScanner(runtime, lane, cluster);
-        controller = new ControllerClient(runtime, lane, cluster);
+        assemblerContext = new CutAssembler.Context(
+                runtime.loop(lane),
+                cluster,
+                changeStreams,
+                new ControllerClient(runtime, lane, cluster),
+                memory.entries(),
+                onProgress);
     }
 
     /** Deletes the spilled cuts of an earlier process. Blocks. */
@@ -114,16 +121,12 @@ public final class ShardInputs {
         return cluster;
     }
 
-    ChangeStreamClient changeStreams() {
-        return changeStreams;
+    CutAssembler.Context assemblerContext() {
+        return assemblerContext;
     }
 
     ShardScanner scanner() {
         return scanner;
-    }
-
-    ControllerClient controller() {
-        return controller;
     }
 
     void notifyProgress() {

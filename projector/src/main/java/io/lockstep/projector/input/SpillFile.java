@@ -43,8 +43,9 @@ final class SpillFile {
     List<Page> appendEntries(List<byte[]> payloads) throws IOException {
         List<Page> pages = new ArrayList<>();
         Map<Long, ByteWriter> openPages = new TreeMap<>();
+        RowChangeCursor change = new RowChangeCursor();
         for (byte[] payload : payloads) {
-            for (RowChangeCursor change = new RowChangeCursor(payload); change.next(); ) {
+            for (change.wrapCutEntry(payload); change.next(); ) {
                 ByteWriter page = openPages.computeIfAbsent(change.storageId(), _ -> new ByteWriter());
                 if (page.size() + change.changeLength() > PAGE_BYTES) {
                     closePage(change.storageId(), page, pages);

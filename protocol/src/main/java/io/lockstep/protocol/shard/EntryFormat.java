@@ -1,7 +1,5 @@
 package io.lockstep.protocol.shard;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.ByteSlice;
@@ -9,7 +7,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The payload of a shard's log entry. Its first byte names the kind and version of the layout.
+ * The payload of a shard's log entry. Its first byte names the {@link EntryKind}.
  *
  * <pre>
  * catalog version  0x01, version (varint)
@@ -26,16 +24,13 @@ public final class EntryFormat {
     static final int HAS_AFTER = 2;
     static final int INDEX_ENTRY = 4;
 
-    private static final byte CATALOG_VERSION = 1;
-    private static final byte TRANSACTION = 2;
-    private static final byte SCHEMA_TRANSACTION = 3;
     private static final int OWNER_ID_BYTES = 2 * Long.BYTES;
 
     private EntryFormat() {}
 
     public static byte[] encodeCatalogVersion(long version) {
         ByteWriter output = new ByteWriter();
-        output.writeByte(CATALOG_VERSION);
+        output.writeByte(EntryKind.CATALOG_VERSION.code());
         output.writeVarLong(version);
         return output.toByteArray();
     }
@@ -44,25 +39,10 @@ public final class EntryFormat {
         return new ByteReader(payload, 1, payload.length - 1).readVarLong();
     }
 
-    public static boolean isTransaction(byte[] payload) {
-        return isTransaction(payload, 0, payload.length);
-    }
-
-    public static boolean isTransaction(byte[] array, int offset, int length) {
-        if (length == 0 || array[offset] == CATALOG_VERSION) {
-            return false;
-        }
-        checkState(
-                array[offset] == TRANSACTION || array[offset] == SCHEMA_TRANSACTION,
-                "unknown log entry kind %s",
-                array[offset]);
-        return true;
-    }
-
     /** {@code schemaOwnerId} names the provisional schema changes that the entry commits too, if there are any. */
     public static void writeTransactionHeader(
             ByteWriter output, ByteWriter requestRecord, @Nullable UUID schemaOwnerId) {
-        output.writeByte(schemaOwnerId == null ? TRANSACTION : SCHEMA_TRANSACTION);
+        output.writeByte((schemaOwnerId == null ? EntryKind.TRANSACTION : EntryKind.SCHEMA_TRANSACTION).code());
         output.writeVarInt(computeRecordBytes(requestRecord, schemaOwnerId));
         if (schemaOwnerId != null) {
             output.writeLong(schemaOwnerId.getMostSignificantBits());
@@ -80,15 +60,12 @@ public final class EntryFormat {
     public static ByteSlice getRequestRecord(byte[] array, int offset, int length, ByteSlice target) {
         ByteReader input = new ByteReader(array, offset + 1, length - 1);
         int recordLength = input.readVarInt();
-        int skippedBytes = array[offset] == SCHEMA_TRANSACTION ? OWNER_ID_BYTES : 0;
+        int skippedBytes = array[offset] == EntryKind.SCHEMA_TRANSACTION.code() ? OWNER_ID_BYTES : 0;
         return target.wrap(array, input.skip(recordLength) + skippedBytes, recordLength - skippedBytes);
     }
 
-    /** Returns the owner of the schema changes that a transaction's payload commits, or null if it commits none. */
-    public static @Nullable UUID findSchemaOwnerId(byte[] array, int offset, int length) {
-        if (array[offset] != SCHEMA_TRANSACTION) {
-            return null;
-        }
+    /** Returns the owner of the schema changes that an {@link EntryKind#SCHEMA_TRANSACTION} commits. */
+    public static UUID decodeSchemaOwnerId(byte[] array, int offset, int length) {
         ByteReader input = new ByteReader(array, offset + 1, length - 1);
         var _ = input.readVarInt();
         return new UUID(input.readLong(), input.readLong());

@@ -42,12 +42,21 @@ public final class RowChangeCursor {
 
     /** Moves before the first change of a payload of any {@link EntryFormat} kind, which may be empty. */
     public void wrapEntry(byte[] array, int offset, int length) {
-        if (EntryFormat.isTransaction(array, offset, length)) {
-            wrapChanges(array, offset + 1, length - 1);
-            skipBytes((int) readVarLong());
+        if (EntryKind.fromPayload(array, offset, length).hasChanges()) {
+            skipHeader(array, offset, length);
         } else {
             wrapChanges(array, offset, 0);
         }
+    }
+
+    /** Moves before the first change of a payload that a {@link CutAssembler} has delivered. */
+    public void wrapCutEntry(byte[] payload) {
+        skipHeader(payload, 0, payload.length);
+    }
+
+    private void skipHeader(byte[] array, int offset, int length) {
+        wrapChanges(array, offset + 1, length - 1);
+        skipBytes((int) readVarLong());
     }
 
     /** Moves before the first of a sequence of changes without the header of an entry. */
@@ -169,6 +178,11 @@ public final class RowChangeCursor {
     /** Returns the offset of the next change. */
     public int nextOffset() {
         return position;
+    }
+
+    /** Returns the offset after the last change. */
+    public int endOffset() {
+        return endOffset;
     }
 
     public byte @Nullable [] copyAfter() {

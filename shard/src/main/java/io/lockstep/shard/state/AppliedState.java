@@ -3,6 +3,7 @@ package io.lockstep.shard.state;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.protocol.shard.EntryFormat;
+import io.lockstep.protocol.shard.EntryKind;
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogPosition;
@@ -161,18 +162,22 @@ public final class AppliedState {
         if (appliedIndex > unwrittenChanges.getLastIndex()) {
             unwrittenChanges.addEntry(appliedIndex, entry.array(), entry.offset(), entry.length());
         }
-        if (EntryFormat.isTransaction(entry.array(), entry.offset(), entry.length())) {
-            history.add(
-                    appliedIndex,
-                    EntryFormat.getRequestRecord(entry.array(), entry.offset(), entry.length(), requestRecord));
-            requestRecord.clear();
-            UUID schemaOwnerId = EntryFormat.findSchemaOwnerId(entry.array(), entry.offset(), entry.length());
-            if (schemaOwnerId != null) {
-                lastSchemaOwnerId = schemaOwnerId;
+        switch (EntryKind.fromPayload(entry.array(), entry.offset(), entry.length())) {
+            case EMPTY -> {}
+            case CATALOG_VERSION -> catalogVersion = EntryFormat.decodeCatalogVersion(entry.toPayload());
+            case TRANSACTION -> recordRequest(entry);
+            case SCHEMA_TRANSACTION -> {
+                recordRequest(entry);
+                lastSchemaOwnerId = EntryFormat.decodeSchemaOwnerId(entry.array(), entry.offset(), entry.length());
             }
-        } else if (entry.isCommand()) {
-            catalogVersion = EntryFormat.decodeCatalogVersion(entry.toPayload());
         }
+    }
+
+    private void recordRequest(EntryView entry) {
+        history.add(
+                appliedIndex,
+                EntryFormat.getRequestRecord(entry.array(), entry.offset(), entry.length(), requestRecord));
+        requestRecord.clear();
     }
 
     public void discardProposals() {

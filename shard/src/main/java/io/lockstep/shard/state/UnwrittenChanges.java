@@ -3,7 +3,6 @@ package io.lockstep.shard.state;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.shard.change.ChangeBuffer;
 import io.lockstep.shard.change.ChangeView;
@@ -85,11 +84,9 @@ public final class UnwrittenChanges {
         while (getLastIndex() < index - 1) {
             lastSegment.finishEntry();
         }
-        if (EntryFormat.isTransaction(array, offset, length)) {
-            change.wrapEntry(array, offset, length);
-            lastSegment.changes.addChanges(array, change.nextOffset(), offset + length);
-            change.clear();
-        }
+        change.wrapEntry(array, offset, length);
+        lastSegment.changes.addChanges(array, change.nextOffset(), change.endOffset());
+        change.clear();
         lastSegment.finishEntry();
     }
 

@@ -1,7 +1,7 @@
 package io.lockstep.shard.stream;
 
 import com.google.common.collect.ObjectArrays;
-import io.lockstep.protocol.shard.EntryFormat;
+import io.lockstep.protocol.shard.EntryKind;
 import io.lockstep.protocol.shard.ShardMessage.StreamDemand;
 import io.lockstep.protocol.shard.ShardMessage.StreamDemands;
 import io.lockstep.protocol.shard.StreamRangeWriter;
@@ -191,7 +191,7 @@ public final class ChangeStream {
         }
 
         void sendNextEntry(byte[] payload) {
-            if (EntryFormat.isTransaction(payload)) {
+            if (EntryKind.fromPayload(payload).hasChanges()) {
                 beginRange().endWithTransaction(payload);
                 sentBytes += payload.length;
             } else {
