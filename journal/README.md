@@ -56,6 +56,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [View layout](design/view-layout.md): its block format is **superseded** by [editing in place](design/view-in-place.md)
 - [View reads and writes in memory](design/view-hot-paths.md): its block format is **superseded** by [editing in place](design/view-in-place.md)
 - [Editing view blocks in place, and encoded heads](design/view-in-place.md)
+- [The stable cut](design/stable-cut.md)
 - [Fully replicated against partitioned views](design/view-partitions.md)
 - [Memory bounds of view replicas and audits](design/view-memory-bounds.md)
 - [Auditing views against their tables](design/audit.md)

@@ -28,6 +28,7 @@ final class PublishedReplicas implements ReadableReplicas {
     private final Multiset<Long> pinnedCuts = ConcurrentHashMultiset.create();
     private volatile Map<PartitionKey, IndexTables> tablesByKey = Map.of();
     private volatile long commonCut;
+    private volatile long stableCut;
 
     PublishedReplicas(MemoryPool offeredMemory, BiConsumer<IndexTables, Exception> onCorruption) {
         this.offeredMemory = offeredMemory;
@@ -40,8 +41,8 @@ final class PublishedReplicas implements ReadableReplicas {
     }
 
     @Override
-    public long getCommonCut() {
-        return commonCut;
+    public long getPreferredCut(boolean spansNodes) {
+        return spansNodes ? stableCut : commonCut;
     }
 
     @Override
@@ -70,8 +71,9 @@ final class PublishedReplicas implements ReadableReplicas {
         return Longs.toArray(pinnedCuts.elementSet());
     }
 
-    void setCommonCut(long cut) {
-        commonCut = cut;
+    void setPreferredCuts(long newCommonCut, long newStableCut) {
+        commonCut = newCommonCut;
+        stableCut = newStableCut;
     }
 
     /** Caches the blocks that readers have offered, as far as the memory allows. */

@@ -26,6 +26,7 @@ import io.lockstep.view.memory.ViewHeap;
 import io.lockstep.view.replica.CutHistory;
 import io.lockstep.view.replica.IdleReplicas;
 import io.lockstep.view.replica.MemoryBudget;
+import io.lockstep.view.replica.PreferredCuts;
 import io.lockstep.view.replica.ReplicaContext;
 import io.lockstep.view.replica.ReplicaWriter;
 import io.lockstep.view.replica.ViewReplica;
@@ -52,6 +53,7 @@ final class ViewWriter {
     private final PublishedReplicas published;
     private final CutAgeTimer applyTimer;
     private final CutHistory history;
+    private final PreferredCuts preferredCuts;
     private final ReplicaSet replicaSet;
     /** The replicas that have requested a step, in the order of their requests. */
     private final ObjectLinkedOpenHashSet<PartitionKey> dueKeys = new ObjectLinkedOpenHashSet<>();
@@ -80,6 +82,7 @@ final class ViewWriter {
         loop = runtime.loop(Service.VIEW.lane());
         applyTimer = new CutAgeTimer(WriteStage.APPLY, runtime.metrics(), loop, cluster);
         history = new CutHistory(cluster.latestCut().number());
+        preferredCuts = new PreferredCuts(loop, cluster, this::publishPreferredCuts);
         var rpc = RpcEndpoint.bind(runtime.network(), Service.VIEW.addressOn(runtime.nodeId()), this::onRequest);
         var subscriber = new StreamSubscriber(runtime.network(), Service.VIEW.lane(), cluster);
         checkpointServer = new CheckpointServer(
@@ -216,7 +219,9 @@ final class ViewWriter {
             writers = running;
             publishStatus();
         }
-        publishCommonCut();
+        preferredCuts.setPublishedCuts(writers.stream()
+                .mapToLong(writer -> writer.getTables().getPublishedCut())
+                .toArray());
         boolean wasStalled = !acceptsFrames;
         acceptsFrames = memory.enforce(writers);
         if (initializedWriterCount > previousInitializedCount) {
@@ -246,22 +251,9 @@ final class ViewWriter {
         }
     }
 
-    private void publishCommonCut() {
-        long newestCut = 0;
-        for (ReplicaWriter writer : writers) {
-            newestCut = Math.max(newestCut, writer.getTables().getPublishedCut());
-        }
-        long oldestCut =
-                history.findOldestCommonCut(newestCut, cluster.metadata().getDefaultCutIntervalNanos());
-        long commonCut = Long.MAX_VALUE;
-        for (ReplicaWriter writer : writers) {
-            long cut = writer.getTables().getPublishedCut();
-            if (cut >= oldestCut) {
-                commonCut = Math.min(commonCut, cut);
-            }
-        }
-        published.setCommonCut(commonCut);
-        applyTimer.advanceTo(Math.min(commonCut, newestCut));
+    private void publishPreferredCuts(long commonCut, long stableCut) {
+        published.setPreferredCuts(commonCut, stableCut);
+        applyTimer.advanceTo(commonCut);
     }
 
     private void publishStatus() {

@@ -115,7 +115,7 @@ class CacheCorruptionTest {
     private byte[] readRows(ReadRequest request) {
         return views.call(0, (_, onResult) -> {
             var rows = new ByteWriter();
-            read.tryRead(request, true, rows);
+            read.tryRead(request, false, true, rows);
             onResult.accept(rows.toByteArray());
         });
     }

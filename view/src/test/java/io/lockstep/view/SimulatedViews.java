@@ -180,7 +180,7 @@ public final class SimulatedViews {
     private Object readPage(int nodeId, ReadRequest request, ByteWriter rows) {
         return call(nodeId, (client, onResult) -> {
             PreparedRead read = client.prepare(EncodedShape.of(ViewModel.SHAPE));
-            Page localPage = read.tryRead(request, rows);
+            Page localPage = read.tryRead(request, false, rows);
             if (localPage != null) {
                 onResult.accept(localPage);
                 return;

@@ -45,9 +45,9 @@ class ViewRoutingTest {
     void answersSynchronouslyFromLocalReplica() {
         boolean isAnswered = views.<Boolean>call(
                 0,
-                (client, onResult) -> onResult.accept(
-                        client.prepare(EncodedShape.of(ViewModel.SHAPE)).tryRead(requestPage(1), new ByteWriter())
-                                != null));
+                (client, onResult) -> onResult.accept(client.prepare(EncodedShape.of(ViewModel.SHAPE))
+                                .tryRead(requestPage(1), false, new ByteWriter())
+                        != null));
         assertThat(isAnswered).isTrue();
     }
 
@@ -102,7 +102,7 @@ class ViewRoutingTest {
                 ViewModel.DATAFLOW_ID, Expressions.TRUE, List.of(wideValue), new RowEncoding.StoredRows());
         Object outcome = views.call(0, (client, onResult) -> {
             PreparedRead read = client.prepare(EncodedShape.of(shape));
-            assertThat(read.tryRead(requestPage(1), new ByteWriter())).isNull();
+            assertThat(read.tryRead(requestPage(1), false, new ByteWriter())).isNull();
             read.read(requestPage(1), SECONDS.toNanos(5)).addCallback(SimulatedViews.createCallback(onResult));
         });
 
@@ -150,7 +150,7 @@ class ViewRoutingTest {
                         .addCallback(SimulatedViews.createCallback(outcomes::add));
             }
             try {
-                read.tryRead(request, new ByteWriter());
+                read.tryRead(request, false, new ByteWriter());
                 onResult.accept("");
             } catch (SqlException refusal) {
                 onResult.accept(refusal.error().sqlState());

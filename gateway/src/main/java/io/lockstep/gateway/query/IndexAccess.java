@@ -90,6 +90,15 @@ final class IndexAccess {
         return dataflow.definition().viewPartitions();
     }
 
+    /** Returns whether some partitions have no replica on {@code nodeId}. */
+    boolean isForwardedFrom(int nodeId) {
+        return !dataflow.viewNodeIds().stream().allMatch(nodeIds -> nodeIds.contains(nodeId));
+    }
+
+    boolean hasReplicaOn(int nodeId, int partition) {
+        return dataflow.viewNodeIds().get(partition).contains(nodeId);
+    }
+
     /** Returns whether reading the ranges one after another yields the query's order. */
     boolean isOrdered() {
         return !path.needsSort()

@@ -53,6 +53,7 @@ final class IndexRowSource implements RowSource {
     private final ArrayDeque<Cursor> cursors = new ArrayDeque<>();
     private final PageRequestSlot request = new PageRequestSlot();
     private final long rowLimitPerRange;
+    private final boolean spansNodes;
 
     /** A small result is held until every range has answered, so that the query can restart if its cut has expired. */
     private final ByteWriter rowBuffer = new ByteWriter(INITIAL_PAGE_BYTES);
@@ -74,6 +75,7 @@ final class IndexRowSource implements RowSource {
         this.access = access;
         this.cut = cut;
         this.read = access.prepareStoredRowRead(session.lane().views());
+        this.spansNodes = access.isForwardedFrom(session.lane().runtime().nodeId());
         this.portableContext = access.captureContext(context);
         this.rowLimitPerRange = !access.isFilterPushed() || access.path().needsSort()
                 ? ReadRequest.NO_LIMIT
@@ -198,7 +200,9 @@ final class IndexRowSource implements RowSource {
                 return null;
             }
             int offset = rowBuffer.size();
-            Page page = startedRead == null ? read.tryRead(createRequest(), rowBuffer) : startedRead.resultNow();
+            Page page = startedRead == null
+                    ? read.tryRead(createRequest(), spansNodes, rowBuffer)
+                    : startedRead.resultNow();
             if (page != null && !tryAdmitPage(rowBuffer.size() - offset)) {
                 byte[] earlierRows = Arrays.copyOf(rowBuffer.array(), offset);
                 rowBuffer.resetAndTrim(MAX_HELD_BYTES);

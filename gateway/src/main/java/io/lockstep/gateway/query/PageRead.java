@@ -3,6 +3,7 @@ package io.lockstep.gateway.query;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionToken;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.session.Snapshot;
 import io.lockstep.pgwire.BackendMessages;
@@ -101,7 +102,8 @@ public final class PageRead {
         return session.cancellation()
                 .awaitCompletion(earlyPage)
                 .thenCompose(_ -> earlyPage.hasSucceeded()
-                        ? new Pager(session, read, catalogVersion, null).run(earlyPage.resultNow())
+                        ? new Pager(session, read, catalogVersion, /* spansNodes= */ true, null)
+                                .run(earlyPage.resultNow())
                         : readRange(session, index, read, parameters, null));
     }
 
@@ -140,7 +142,7 @@ public final class PageRead {
         // The end of the output serves as scratch space, since the rows are not due yet.
         ByteWriter output = session.output();
         int offset = output.size();
-        Page page = read.tryRead(request, output);
+        Page page = read.tryRead(request, /* spansNodes= */ false, output);
         return page == null
                 ? read.read(request, session.settings().waitTimeoutNanos())
                 : LoopFuture.completedFuture(extractRows(page, output, offset));
@@ -172,28 +174,39 @@ public final class PageRead {
             return SessionWork.computeOffLoop(
                             session,
                             () -> Optional.ofNullable(createRequest(session, index, values, cut, snapshot != null)))
-                    .thenCompose(computed -> sendPages(session, read, computed.orElse(null)));
+                    .thenCompose(computed -> sendPages(session, index, read, computed.orElse(null)));
         }
-        return sendPages(session, read, request);
+        return sendPages(session, index, read, request);
     }
 
-    private LoopFuture<Void> sendPages(Session session, PreparedRead read, @Nullable ReadRequest request) {
+    private LoopFuture<Void> sendPages(
+            Session session, IndexAccess index, PreparedRead read, @Nullable ReadRequest request) {
         if (request == null) {
             return complete(session, 0);
         }
+        boolean spansNodes = isForwarded && spansNodes(session, index, request);
         boolean isCovered = request.isExactCut()
                 || (!session.token().hasPositions() && session.token().isSchemaCurrent(catalogVersion));
         if (!isCovered) {
-            return new Pager(session, read, catalogVersion, request).run(null);
+            return new Pager(session, read, catalogVersion, spansNodes, request).run(null);
         }
         ByteWriter output = session.output();
         int offset = output.size();
-        Page page = read.tryRead(request, output);
+        Page page = read.tryRead(request, spansNodes, output);
         if (page != null && page.next() == null) {
             return completeWithPage(session, page);
         }
-        return new Pager(session, read, catalogVersion, request)
+        return new Pager(session, read, catalogVersion, spansNodes, request)
                 .run(page == null ? null : extractRows(page, output, offset));
+    }
+
+    /** A session that stays on the partitions of one node waits for no other, and newer cuts cost less to read. */
+    private static boolean spansNodes(Session session, IndexAccess index, ReadRequest request) {
+        SessionToken token = session.token();
+        if (!token.spansNodes() && !index.hasReplicaOn(session.lane().runtime().nodeId(), request.partition())) {
+            token.recordForwardedRead();
+        }
+        return token.spansNodes();
     }
 
     private static LoopFuture<Void> completeWithPage(Session session, Page page) {
@@ -265,8 +278,7 @@ public final class PageRead {
             lastRead = null;
         }
         access = best != null && isSingleRange(best) ? best : null;
-        isForwarded = access != null
-                && !access.dataflow().viewNodeIds().stream().allMatch(nodeIds -> nodeIds.contains(nodeId));
+        isForwarded = access != null && access.isForwardedFrom(nodeId);
     }
 
     private static boolean isSingleRange(IndexAccess index) {

@@ -34,6 +34,7 @@ final class Pager {
     private final Session session;
     private final PreparedRead read;
     private final long catalogVersion;
+    private final boolean spansNodes;
     private @Nullable ReadRequest nextRequest;
     private @Nullable Cancellable pin;
     private long rowCount;
@@ -42,10 +43,11 @@ final class Pager {
     private boolean hasWrittenRows;
     private long pageStartNanos;
 
-    Pager(Session session, PreparedRead read, long catalogVersion, @Nullable ReadRequest request) {
+    Pager(Session session, PreparedRead read, long catalogVersion, boolean spansNodes, @Nullable ReadRequest request) {
         this.catalogVersion = catalogVersion;
         this.session = session;
         this.read = read;
+        this.spansNodes = spansNodes;
         this.nextRequest = request;
     }
 
@@ -109,7 +111,7 @@ final class Pager {
         }
         ByteWriter output = session.output();
         int offset = output.size();
-        Page page = read.tryRead(request, output);
+        Page page = read.tryRead(request, spansNodes, output);
         if (page == null) {
             return cancellation
                     .awaitOperation(read.read(request, remainingNanos))

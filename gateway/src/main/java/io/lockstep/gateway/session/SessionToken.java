@@ -38,6 +38,7 @@ public final class SessionToken {
     private boolean hasUnreportedCommit = true;
 
     private boolean hasMergedToken;
+    private boolean hasForwardedRead;
 
     /** The newest cut that the session has from another node. It may have a schema that this node lacks. */
     private long importedCut;
@@ -74,6 +75,15 @@ public final class SessionToken {
     public void addReadCut(long cutNumber) {
         lastReadCut = cutNumber;
         addCut(cutNumber);
+    }
+
+    /** Returns whether the token passes between nodes, each of which must reach the cuts that the others have served. */
+    public boolean spansNodes() {
+        return hasMergedToken || hasForwardedRead;
+    }
+
+    public void recordForwardedRead() {
+        hasForwardedRead = true;
     }
 
     /** Records the position that a shard reply wrote or observed. Errors reveal state too. */

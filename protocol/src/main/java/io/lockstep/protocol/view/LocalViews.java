@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface LocalViews {
     /** For a node without the view role. */
-    LocalViews NONE = (_, _) -> (_, _, _) -> null;
+    LocalViews NONE = (_, _) -> (_, _, _, _) -> null;
 
     /** Compiles {@code shape} for the event loop of {@code lane}, on which it is called. */
     LocalRead prepare(int lane, ReadShape shape);
@@ -18,7 +18,7 @@ public interface LocalViews {
     interface LocalRead {
         /** See {@link PreparedRead#tryRead} and {@link ViewMessage.Read}. */
         @Nullable
-        Page tryRead(ReadRequest request, boolean acceptsLag, ByteWriter output);
+        Page tryRead(ReadRequest request, boolean spansNodes, boolean acceptsLag, ByteWriter output);
 
         /** See {@link PreparedRead#awaitLocalCut}. */
         default @Nullable LoopFuture<Boolean> awaitCut(ReadRequest request, boolean acceptsLag, long timeoutNanos) {

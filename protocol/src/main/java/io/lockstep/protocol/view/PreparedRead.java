@@ -10,12 +10,13 @@ public interface PreparedRead {
     /**
      * Answers on this thread if that needs no waiting, disk or network, and appends the rows to {@code output}.
      *
+     * @param spansNodes whether the session also reads through other nodes, and so prefers an older cut that they have too
      * @return null, with {@code output} unchanged, if the caller must use {@link #read}
      * @throws SqlException if a row in the range has an expression error, or if forwarding is overloaded;
      *     {@code output} is unchanged
      */
     @Nullable
-    Page tryRead(ReadRequest request, ByteWriter output);
+    Page tryRead(ReadRequest request, boolean spansNodes, ByteWriter output);
 
     /**
      * Waits until the local replica may be able to answer {@code request}. The result is false if that has taken longer than

@@ -34,7 +34,11 @@ final class ReadServer {
     private static final int MAX_LARGE_READS = 1024;
 
     private record PendingRead(
-            ShapeReader shape, ViewMessage.Read read, long startNanos, Consumer<Message> responder) {}
+            ShapeReader shape,
+            ViewMessage.Read read,
+            boolean isForwarded,
+            long startNanos,
+            Consumer<Message> responder) {}
 
     private final EventLoop loop;
     private final ReadService service;
@@ -62,17 +66,17 @@ final class ReadServer {
         return new ShapeReader(shape, service, reader, cutWaiters);
     }
 
-    void onRead(ViewMessage.Read read, Consumer<Message> responder) {
+    void onRead(ViewMessage.Read read, boolean isForwarded, Consumer<Message> responder) {
         ByteKey key = new ByteKey(read.shape());
         ShapeReader shape = read.shape().length <= EncodedShape.MAX_SMALL_BYTES
                 ? shapes.computeIfAbsent(key, this::decodeShape)
                 : shapes.get(key);
         if (shape != null) {
-            execute(new PendingRead(shape, read, loop.nowNanos(), responder));
+            execute(new PendingRead(shape, read, isForwarded, loop.nowNanos(), responder));
         } else if (largeReadCount >= MAX_LARGE_READS) {
             responder.accept(new ViewMessage.Declined(Reason.OVERLOADED));
         } else {
-            compileOffLoop(key, read, responder);
+            compileOffLoop(key, read, isForwarded, responder);
         }
     }
 
@@ -80,7 +84,7 @@ final class ReadServer {
         return prepare(EncodedShape.decodeShape(key.bytes()));
     }
 
-    private void compileOffLoop(ByteKey key, ViewMessage.Read read, Consumer<Message> responder) {
+    private void compileOffLoop(ByteKey key, ViewMessage.Read read, boolean isForwarded, Consumer<Message> responder) {
         largeReadCount++;
         Cancellable pin = read.request().isExactCut()
                 ? service.replicas.pinCut(read.request().cut())
@@ -105,14 +109,18 @@ final class ReadServer {
                 responder.accept(new ViewMessage.Declined(Reason.UNAVAILABLE));
             } else {
                 shapes.put(key, shape.get());
-                execute(new PendingRead(shape.get(), read, loop.nowNanos(), responder));
+                execute(new PendingRead(shape.get(), read, isForwarded, loop.nowNanos(), responder));
             }
             pin.cancel();
         });
     }
 
     private void execute(PendingRead pending) {
-        switch (pending.shape().resolve(pending.read().request(), pending.read().acceptsLag())) {
+        switch (pending.shape()
+                .resolve(
+                        pending.read().request(),
+                        pending.isForwarded(),
+                        pending.read().acceptsLag())) {
             case ShapeReader.ReadableCut readable -> readFromMemory(pending, readable);
             case ShapeReader.Behind behind -> awaitCut(pending, behind);
             case ShapeReader.Unreadable(Reason reason) -> pending.responder().accept(new ViewMessage.Declined(reason));

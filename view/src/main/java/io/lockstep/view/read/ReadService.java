@@ -47,9 +47,11 @@ public final class ReadService implements LocalViews {
         for (int lane = 0; lane < NodeRuntime.LANE_COUNT; lane++) {
             ReadServer server = getServer(lane);
             RpcEndpoint.bind(
-                    runtime.network(), Service.VIEW_READ.addressOn(runtime.nodeId(), lane), (_, request, responder) -> {
+                    runtime.network(),
+                    Service.VIEW_READ.addressOn(runtime.nodeId(), lane),
+                    (sender, request, responder) -> {
                         if (request instanceof ViewMessage.Read read) {
-                            server.onRead(read, responder);
+                            server.onRead(read, sender.nodeId() != runtime.nodeId(), responder);
                         }
                     });
         }

@@ -12,8 +12,11 @@ public interface ReadableReplicas {
     @Nullable
     IndexTables findTables(PartitionKey key);
 
-    /** Returns the newest cut that all the up-to-date replicas on this node have, so that a session's next read never waits. */
-    long getCommonCut();
+    /**
+     * Returns the newest cut after which a session's next read need not wait, on this node or, if the session
+     * {@code spansNodes}, on any other.
+     */
+    long getPreferredCut(boolean spansNodes);
 
     /** Keeps {@code cut} in the replicas that still have it, until the result is cancelled once. */
     Cancellable pinCut(long cut);

@@ -64,8 +64,10 @@ final class ShapeReader implements LocalViews.LocalRead {
     }
 
     @Override
-    public @Nullable Page tryRead(ReadRequest request, boolean acceptsLag, ByteWriter output) {
-        return resolve(request, acceptsLag) instanceof ReadableCut readable ? tryRead(readable, request, output) : null;
+    public @Nullable Page tryRead(ReadRequest request, boolean spansNodes, boolean acceptsLag, ByteWriter output) {
+        return resolve(request, spansNodes, acceptsLag) instanceof ReadableCut readable
+                ? tryRead(readable, request, output)
+                : null;
     }
 
     @Nullable
@@ -82,7 +84,7 @@ final class ShapeReader implements LocalViews.LocalRead {
 
     @Override
     public @Nullable LoopFuture<Boolean> awaitCut(ReadRequest request, boolean acceptsLag, long timeoutNanos) {
-        return resolve(request, acceptsLag) instanceof Behind behind
+        return resolve(request, /* spansNodes= */ false, acceptsLag) instanceof Behind behind
                 ? awaitCut(behind, acceptsLag, timeoutNanos)
                 : null;
     }
@@ -100,7 +102,7 @@ final class ShapeReader implements LocalViews.LocalRead {
         return waiters.awaitCut(behind.tables, behind.cut, Math.min(timeoutNanos, MICROSECONDS.toNanos(waitMicros)));
     }
 
-    Resolution resolve(ReadRequest request, boolean acceptsLag) {
+    Resolution resolve(ReadRequest request, boolean spansNodes, boolean acceptsLag) {
         // The metadata is known to describe only the cuts up to one that was read before it.
         long knownCut = service.cluster.latestCut().number();
         refreshDataflow();
@@ -116,7 +118,7 @@ final class ShapeReader implements LocalViews.LocalRead {
         if (tables == null || availability == Availability.CATCHING_UP || availability == Availability.CLOSED) {
             return new Unreadable(Reason.UNAVAILABLE);
         }
-        Resolution resolution = chooseCut(dataflow, tables, request, knownCut);
+        Resolution resolution = chooseCut(dataflow, tables, request, spansNodes, knownCut);
         if (!acceptsLag
                 && request.cut() > tables.getPublishedCut()
                 && service.cluster.computeLagMicros(tables.getPublishedCut()) > MAX_AWAITED_LAG_MICROS) {
@@ -126,15 +128,16 @@ final class ShapeReader implements LocalViews.LocalRead {
         return isTooStale && resolution instanceof ReadableCut ? new Unreadable(Reason.LAGGING) : resolution;
     }
 
-    private Resolution chooseCut(Dataflow current, IndexTables tables, ReadRequest request, long knownCut) {
+    private Resolution chooseCut(
+            Dataflow current, IndexTables tables, ReadRequest request, boolean spansNodes, long knownCut) {
         Retention retention = tables.getRetention();
         long newestCut = Math.min(tables.getPublishedCut(), Math.min(knownCut, current.retiredAtCut() - 1));
         MergedCuts merged = current.mergedCuts();
         long cut = request.cut();
         if (!request.isExactCut()) {
             long oldestCut = Math.max(cut, Math.max(current.activeFromCut(), retention.horizon()));
-            cut = Math.max(
-                    merged.roundUp(oldestCut), merged.roundDown(Math.min(service.replicas.getCommonCut(), newestCut)));
+            long preferredCut = Math.min(service.replicas.getPreferredCut(spansNodes), newestCut);
+            cut = Math.max(merged.roundUp(oldestCut), merged.roundDown(preferredCut));
         } else if (merged.roundUp(cut) != cut) {
             // An open span may still end at this cut.
             return merged.roundUp(cut) == MergedCuts.OPEN

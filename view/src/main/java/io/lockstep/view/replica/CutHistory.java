@@ -17,7 +17,7 @@ public final class CutHistory {
     public static final long TICK_NANOS = MILLISECONDS.toNanos(100);
     private static final int HISTORY_TICKS = 10;
     private static final int MAX_STALL_TICKS = 10;
-    private static final int COMMON_CUT_INTERVALS = 20;
+
     /** Forwarding costs more than reading, so a replica that is merely overloaded keeps its reads for longer. */
     private static final int MAX_LAG_TICKS = 50;
 
@@ -58,19 +58,6 @@ public final class CutHistory {
                 collectPinnedCuts();
             }
         }
-    }
-
-    /**
-     * Returns the oldest cut for which the replicas of this node hold back their reads, so that a session which has read
-     * one of them need not wait for another. It is relative to {@code newestLocalCut}, because all of them may lag.
-     */
-    public long findOldestCommonCut(long newestLocalCut, long cutIntervalNanos) {
-        int tickIndex = 0;
-        while (tickIndex < MAX_LAG_TICKS && recentCuts[tickIndex + 1] > newestLocalCut) {
-            tickIndex++;
-        }
-        long toleratedTicks = Math.ceilDiv(COMMON_CUT_INTERVALS * cutIntervalNanos, TICK_NANOS);
-        return recentCuts[(int) Math.min(tickIndex + toleratedTicks, MAX_LAG_TICKS)];
     }
 
     /** Returns the oldest pinned cut from {@code firstCut} on that {@code tables} can serve, or {@link ReplicaProgress#NO_PIN}. */

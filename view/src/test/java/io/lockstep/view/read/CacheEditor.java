@@ -18,7 +18,7 @@ public final class CacheEditor {
     private final BlockAccess access = new BlockAccess(true, Long.MAX_VALUE);
 
     public CacheEditor(LocalViews.LocalRead read, ReadRequest request) {
-        readable = (ShapeReader.ReadableCut) ((ShapeReader) read).resolve(request, true);
+        readable = (ShapeReader.ReadableCut) ((ShapeReader) read).resolve(request, false, true);
         access.reset(readable.tables().getBlockSource(), 1);
     }
 

@@ -65,12 +65,12 @@ public final class RoutingViewClient implements ViewClient {
         }
 
         @Override
-        public @Nullable Page tryRead(ReadRequest request, ByteWriter output) {
-            Page page = localRead.tryRead(request, false, output);
-            return page != null ? page : tryFallbacks(request, output);
+        public @Nullable Page tryRead(ReadRequest request, boolean spansNodes, ByteWriter output) {
+            Page page = localRead.tryRead(request, spansNodes, false, output);
+            return page != null ? page : tryFallbacks(request, spansNodes, output);
         }
 
-        private @Nullable Page tryFallbacks(ReadRequest request, ByteWriter output) {
+        private @Nullable Page tryFallbacks(ReadRequest request, boolean spansNodes, ByteWriter output) {
             Page shared = sharedReads.findResult(createQuery(request));
             if (shared != null) {
                 output.writeBytes(shared.rows());
@@ -79,7 +79,7 @@ public final class RoutingViewClient implements ViewClient {
             if (router.shouldRefuse(dataflowId, request)) {
                 throw new SqlException(ReadErrors.TOO_MANY_FORWARDED_READS);
             }
-            return router.acceptsLag(dataflowId) ? localRead.tryRead(request, true, output) : null;
+            return router.acceptsLag(dataflowId) ? localRead.tryRead(request, spansNodes, true, output) : null;
         }
 
         @Override

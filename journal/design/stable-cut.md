@@ -1,0 +1,47 @@
+# The stable cut
+
+## Problem
+
+On 24 machines, unpipelined reads through any node ended at 200,000 to 295,000 a second, and each spent 25 ms in the gateway. The suspect was the token:
+a read used its replica's newest cut, so the session's next read waited for another partition to reach it.
+
+`ForwardedReadBenchmark` tests that in the simulator: 24 nodes, 8 partitions of 3 replicas, a round trip of 2.3 ms, and 24 connections that write. It
+runs sessions beside readers that reset their token before each read, so the difference is the cost of the token. *Stalls* pause each node for 10% of the
+time and every sixth for 45%. *Uneven lag* delays each node's views by a constant of up to 30 ms, which is the spread that the real cluster had.
+
+| Before; mean / p99 in ms | Session | Without a token | Routed, with a shared token |
+| --- | --- | --- | --- |
+| Quiet | 2.2 / 4 | 2.2 / 4 | 0.3 / 1 |
+| Stalls | 3.6 / 19 | 3.3 / 17 | 2.3 / 22 |
+| Uneven lag | 3.9 / 18 | 2.2 / 4 | 9.2 / 27 |
+| Both | 4.8 / 24 | 3.3 / 18 | 8.9 / 35 |
+
+So the suspicion is right, and the JDBC driver's shared token suffers most: it follows the fastest replica of the cluster, and its local reads do not
+hedge. But the token adds only 1.5 ms to a forwarded read here, because a hedged request finds a faster replica. Simulated work takes no time, so
+hedging is free, and the rest of the 25 ms must be queueing.
+
+## Options
+
+All were prototypes in the simulator, with seed 1.
+
+| Mean read with a shared token; p50 / p99 of visibility without a token, in ms | Quiet | Stalls | Uneven lag | Both |
+| --- | --- | --- | --- | --- |
+| The newest cut | 0.3; 14 / 24 | 2.3; 18 / 47 | 9.2; 26 / 46 | 8.9; 30 / 64 |
+| The minimum over all nodes, one round trip later, and at most 50 ms behind the median | 0.2; 18 / 27 | 1.0; 32 / 59 | 0.2; 45 / 53 | 1.0; 54 / 83 |
+| What this node had applied 15 ms ago | 0.2; 30 / 38 | 1.0; 34 / 60 | 2.1; 42 / 63 | 2.4; 47 / 79 |
+| The same, 30 ms ago | 0.2; 44 / 53 | 1.0; 49 / 75 | 0.2; 58 / 77 | 1.1; 61 / 97 |
+| The cut that arrived 40 ms ago | 0.2; 51 / 60 | 1.0; 52 / 74 | 0.2; 51 / 60 | 1.0; 52 / 74 |
+
+The first design was the exact minimum. Its prototype read the other nodes' state directly, so the row is its best case. The real one needs a report from
+every view node for every cut, aggregation in the relay tree, heartbeats for an idle cluster, and a rule for an outdated value. It must also give up on a
+node after some bound, and a cut of that age waits no more than it does. It is only fresher, and only while the cluster is quiet.
+
+## Decision
+
+A cut is stable by its age, which needs no message and has no failure mode. The age is 40 ms. The real cluster's views took 89 ms on the median machine
+and 121 on the slowest, where a fixed age would hold back nothing, so a node that took longer adds half of its own lag, up to 50 ms.
+
+Only sessions that span nodes use it. The caches of encoded rows hold a key's newest value, so an older cut reads the most popular keys from their blocks,
+and a connection that stays on one node's partitions would pay that for nothing.
+
+The common cut of one node used to wait for a lagging view for 100 to 200 ms, which alone exceeds the visibility limit. It now waits for 50 ms.
