@@ -1,5 +1,8 @@
 package io.lockstep.gateway;
 
+import io.lockstep.gateway.activity.CoarseClock;
+import io.lockstep.gateway.activity.StatementStatistics;
+import io.lockstep.gateway.frontend.ActivityService;
 import io.lockstep.gateway.frontend.ClientRegistry;
 import io.lockstep.gateway.frontend.LaneBackend;
 import io.lockstep.gateway.lane.CutWaiters;
@@ -15,6 +18,7 @@ import io.lockstep.gateway.lane.WritePacer;
 import io.lockstep.gateway.statement.StatementCache;
 import io.lockstep.pgwire.BufferPool;
 import io.lockstep.pgwire.ScramVerifier;
+import io.lockstep.protocol.activity.ActivityClient;
 import io.lockstep.protocol.audit.AuditClient;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.ControllerClient;
@@ -49,7 +53,7 @@ public final class Gateway {
     private final IntFunction<ViewClient> viewClients;
     private final IntFunction<ShardClient> shardClients;
     private final NodeResources resources;
-    private final ClientRegistry clients = new ClientRegistry();
+    private final ClientRegistry clients;
     /** Each element is created and used by the event loop with its index. */
     private final @Nullable LaneBackend[] backends;
 
@@ -82,6 +86,8 @@ public final class Gateway {
                 tuning,
                 runtime.loop(0).wallClockMicros());
         this.backends = new LaneBackend[runtime.loopCount()];
+        this.clients = new ClientRegistry(runtime.nodeId());
+        ActivityService.start(runtime, clients, index -> backends[index]);
         var _ = runtime.metrics().gauge("lockstep.gateway.connections", clients, ClientRegistry::size);
     }
 
@@ -139,6 +145,9 @@ public final class Gateway {
                 new ShardScanner(runtime, lane, cluster),
                 views,
                 new AuditClient(runtime, lane, cluster),
+                new ActivityClient(runtime, lane, cluster),
+                new StatementStatistics(),
+                new CoarseClock(loop),
                 new CutWaiters(cluster, loop),
                 new LeaseWaiters(runtime.nodeId(), cluster, loop),
                 new TurnQueue(loop),

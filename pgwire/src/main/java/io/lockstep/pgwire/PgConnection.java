@@ -91,6 +91,11 @@ public final class PgConnection implements ConnectionHandler {
         return memory;
     }
 
+    /** See {@link Connection#findClientAddress}. */
+    public @Nullable String findClientAddress() {
+        return connection.findClientAddress();
+    }
+
     /** Returns whether the current message waited so long for its turn that new work should be refused. */
     public boolean isOverloaded() {
         return isOverloaded;

@@ -1,5 +1,7 @@
 package io.lockstep.runtime;
 
+import org.jspecify.annotations.Nullable;
+
 /** A client's byte stream. Its methods are called on the event loop of its lane. */
 public interface Connection {
     int lane();
@@ -13,6 +15,11 @@ public interface Connection {
     void setReading(boolean enabled);
 
     boolean isLoopback();
+
+    /** Returns the client's {@code host:port}, or null if the connection has none. */
+    default @Nullable String findClientAddress() {
+        return null;
+    }
 
     /** Returns whether this connection must not get a session, because the node has too few file descriptors left. */
     default boolean exceedsDescriptorLimit() {

@@ -25,7 +25,7 @@ public record SqlError(
         this(sqlState, message, detail, hint, 0, null, null, null, null);
     }
 
-    public SqlError withDetail(String value) {
+    public SqlError withDetail(@Nullable String value) {
         return new SqlError(sqlState, message, value, hint, position, context, table, column, constraint);
     }
 

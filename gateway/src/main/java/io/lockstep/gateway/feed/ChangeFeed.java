@@ -102,7 +102,7 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
                 cluster.addMetadataListener(lane.loop(), this::deliverRows));
         lane.controller()
                 .openChangeFeed(
-                        session.processId(),
+                        session.sessionId(),
                         command.relationId(),
                         Objects.requireNonNullElse(command.afterCut(), NO_CUT))
                 .addCallbacks(this::onOpened, cause -> fail(Futures.toSqlError(cause)));
@@ -159,7 +159,7 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
 
     private void releaseDataflow() {
         if (dataflowId != NO_DATAFLOW) {
-            lane.controller().closeChangeFeed(session.processId(), dataflowId);
+            lane.controller().closeChangeFeed(session.sessionId(), dataflowId);
         }
     }
 

@@ -1,25 +1,32 @@
 package io.lockstep.gateway.frontend;
 
+import io.lockstep.gateway.activity.QueryText;
+import io.lockstep.gateway.activity.SessionActivity;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.settings.Setting;
 import io.lockstep.gateway.statement.Portal;
 import io.lockstep.gateway.statement.PreparedStatement;
 import io.lockstep.gateway.statement.StatementCache;
 import io.lockstep.gateway.statement.StatementExecutor;
 import io.lockstep.gateway.statement.StatementRegistry;
 import io.lockstep.gateway.transaction.PartialCommits;
+import io.lockstep.gateway.transaction.TransactionCoordinator;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.BindMessage;
 import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.pgwire.FrontendHandler;
 import io.lockstep.pgwire.PgConnection;
+import io.lockstep.protocol.activity.SessionStatus;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Grant;
 import io.lockstep.sql.catalog.Privilege;
+import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +45,8 @@ final class ClientHandler implements FrontendHandler {
     private static final SqlError DISCONNECTED = new SqlError(SqlState.CONNECTION_FAILURE, "connection to client lost");
     private static final SqlError SHUTTING_DOWN =
             new SqlError(SqlState.ADMIN_SHUTDOWN, "terminating connection because the node is shutting down");
+    private static final SqlError TERMINATED =
+            new SqlError(SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
     private static final SqlError IDLE_TOO_LONG = new SqlError(
             SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "terminating connection due to idle-in-transaction timeout");
 
@@ -45,6 +54,7 @@ final class ClientHandler implements FrontendHandler {
     private static final int MAX_DEFERRED_NAME_LENGTH = 128;
 
     private final Session session;
+    private final SessionActivity activity;
     private final PgConnection connection;
     private final StatementRegistry registry;
     private final StatementExecutor executor;
@@ -58,6 +68,7 @@ final class ClientHandler implements FrontendHandler {
 
     ClientHandler(Session session, StatementCache cache, Runnable closeListener) {
         this.session = session;
+        this.activity = session.activity();
         this.connection = session.connection();
         this.registry = new StatementRegistry(session, cache);
         this.executor = new StatementExecutor(session, registry);
@@ -73,9 +84,49 @@ final class ClientHandler implements FrontendHandler {
         });
     }
 
+    /** Ends the session, and with it its statement and locks. Thread-safe. */
+    void terminate() {
+        session.lane().loop().execute(() -> {
+            if (!isDisconnected) {
+                connection.terminate(TERMINATED);
+            }
+        });
+    }
+
+    /** Thread-safe. */
+    String getUserName() {
+        return session.user();
+    }
+
+    SessionStatus describeSession() {
+        TransactionCoordinator coordinator = session.coordinator();
+        SessionStatus.State state = isRunning
+                ? SessionStatus.State.ACTIVE
+                : coordinator.isFailed()
+                        ? SessionStatus.State.IDLE_IN_FAILED_TRANSACTION
+                        : activity.getTransactionStartMicros() != 0
+                                ? SessionStatus.State.IDLE_IN_TRANSACTION
+                                : SessionStatus.State.IDLE;
+        return new SessionStatus(
+                session.lane().runtime().nodeId(),
+                session.processId(),
+                session.user(),
+                QueryText.truncate(session.settings().get(Setting.APPLICATION_NAME)),
+                connection.findClientAddress(),
+                state,
+                activity.getQuery(),
+                activity.getSessionStartMicros(),
+                activity.getTransactionStartMicros(),
+                activity.getQueryStartMicros(),
+                activity.getStateChangeMicros(),
+                List.copyOf(coordinator.rows().getUsedTableIds()),
+                session.streamHeldLocks().toList(),
+                activity.listAwaitedLocks());
+    }
+
     /** Ends the session, and with it its statement and locks, if its user has been dropped. */
     void terminateIfUserDropped() {
-        if (!isDisconnected && !session.hasPrivilege(Privilege.READ)) {
+        if (!isDisconnected && !session.hasPrivilege(Privilege.NONE)) {
             connection.terminate(new SqlError(
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
                     "terminating connection because user \"" + session.user() + "\" was dropped"));
@@ -96,6 +147,7 @@ final class ClientHandler implements FrontendHandler {
     @Override
     public void onQuery(String sql) {
         cancelIdleTimer();
+        activity.setQuery(sql);
         registry.closeStatement("");
         SimpleQuery query = new SimpleQuery(session, registry, executor, timerRestart);
         LoopFuture<Void> outcome = executor.flushWrites()
@@ -113,6 +165,7 @@ final class ClientHandler implements FrontendHandler {
     @Override
     public void onParse(String statementName, String sql, int[] parameterTypeOids) {
         cancelIdleTimer();
+        activity.setQuery(sql);
         if (statementName.isEmpty()) {
             registry.closeStatement("");
         }
@@ -158,6 +211,7 @@ final class ClientHandler implements FrontendHandler {
     public void onExecute(String portalName, int maxRowCount) {
         cancelIdleTimer();
         Portal portal = registry.getPortal(portalName);
+        portal.recordExecution(session);
         runStep(
                 registry.mayHaveUnstartedPortals()
                         ? executor.startBoundPortals(portal).thenCompose(_ -> executor.execute(portal, maxRowCount))
@@ -220,6 +274,7 @@ final class ClientHandler implements FrontendHandler {
 
     void sendReadyForQuery() {
         char status = executor.finishRequest();
+        activity.endRequest(status != 'I');
         ByteWriter out = session.output();
         session.parameters().reportChanges(out);
         BackendMessages.writeReadyForQuery(out, status);
@@ -245,7 +300,7 @@ final class ClientHandler implements FrontendHandler {
     }
 
     private LoopFuture<Void> reportError(SqlError cause) {
-        SqlError error = session.transaction().describeFailure(cause);
+        SqlError error = hideUnreadableRow(session.transaction().describeFailure(cause));
         session.lane().resources().metrics().countError(error.sqlState());
         boolean endsRequest = connection.sendError(error);
         return session.coordinator().abort().thenRun(() -> {
@@ -253,6 +308,17 @@ final class ClientHandler implements FrontendHandler {
                 sendReadyForQuery();
             }
         });
+    }
+
+    /** The detail of a constraint violation quotes a row, which a user who may only write must not see. */
+    private SqlError hideUnreadableRow(SqlError error) {
+        if (error.table() == null || session.hasPrivilege(Privilege.READ)) {
+            return error;
+        }
+        Table table = session.lane().cluster().metadata().catalog().findTable(error.table());
+        return table != null && session.isAllowed(new Grant(table.id(), Grant.Operation.SELECT))
+                ? error
+                : error.withDetail(null);
     }
 
     private void runStep(LoopFuture<Void> step) {
@@ -264,8 +330,10 @@ final class ClientHandler implements FrontendHandler {
 
     private void awaitStep(LoopFuture<Void> step) {
         if (step.hasSucceeded()) {
+            activity.endStep();
             return;
         }
+        activity.beginWait();
         isRunning = true;
         connection.suspend();
         restartStatementTimer();
@@ -286,6 +354,7 @@ final class ClientHandler implements FrontendHandler {
     private void finishStep(@Nullable Throwable failure) {
         statementTimer.cancel();
         isRunning = false;
+        activity.endStep();
         if (failure != null) {
             onError(failure);
         }

@@ -1,5 +1,7 @@
 package io.lockstep.gateway.frontend;
 
+import io.lockstep.protocol.activity.ActivityClient;
+import io.lockstep.protocol.activity.ActivityMessage;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.Map;
@@ -13,9 +15,14 @@ public final class ClientRegistry {
     private record Entry(int secretKey, ClientHandler handler) {}
 
     private final Map<Integer, Entry> clients = new ConcurrentHashMap<>();
-    private final AtomicInteger lastProcessId = new AtomicInteger();
+    private final AtomicInteger lastSessionId = new AtomicInteger();
+    private final int firstProcessId;
 
     private volatile boolean isShuttingDown;
+
+    public ClientRegistry(int nodeId) {
+        firstProcessId = ActivityClient.getFirstProcessId(nodeId);
+    }
 
     /** Refuses new sessions, and closes each existing one between two transactions. */
     public void shutDown() {
@@ -27,7 +34,8 @@ public final class ClientRegistry {
         return clients.size();
     }
 
-    int allocateProcessId() {
+    /** Returns a number that no open session has, and that recurs far more rarely than its process id. */
+    int allocateSessionId() {
         if (isShuttingDown) {
             throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the node is shutting down");
         }
@@ -35,11 +43,16 @@ public final class ClientRegistry {
             throw new SqlException(
                     SqlState.TOO_MANY_CONNECTIONS, "too many clients: a node serves at most " + MAX_SESSION_COUNT);
         }
-        int processId;
+        int sessionId;
         do {
-            processId = lastProcessId.incrementAndGet() & Integer.MAX_VALUE;
-        } while (clients.containsKey(processId));
-        return processId;
+            sessionId = lastSessionId.incrementAndGet() & Integer.MAX_VALUE;
+        } while (clients.containsKey(getProcessId(sessionId)));
+        return sessionId;
+    }
+
+    /** Returns the id by which the clients of all nodes name the session {@code sessionId}. */
+    int getProcessId(int sessionId) {
+        return firstProcessId + 1 + sessionId % (ActivityClient.PROCESS_IDS_PER_NODE - 1);
     }
 
     void add(int processId, int secretKey, ClientHandler handler) {
@@ -53,10 +66,18 @@ public final class ClientRegistry {
         clients.remove(processId);
     }
 
-    void cancelStatement(int processId, int secretKey) {
-        Entry entry = clients.get(processId);
-        if (entry != null && entry.secretKey == secretKey) {
+    ActivityMessage.SignalResult deliverSignal(ActivityMessage.Signal signal) {
+        Entry entry = clients.get(signal.processId());
+        if (entry == null) {
+            return new ActivityMessage.SignalResult(/* isFound= */ false, /* isPermitted= */ false);
+        }
+        boolean isPermitted = (signal.secretKey() == null || signal.secretKey() == entry.secretKey)
+                && (signal.userName() == null || signal.userName().equals(entry.handler.getUserName()));
+        if (isPermitted && signal.terminates()) {
+            entry.handler.terminate();
+        } else if (isPermitted) {
             entry.handler.cancelStatement();
         }
+        return new ActivityMessage.SignalResult(/* isFound= */ true, isPermitted);
     }
 }

@@ -13,6 +13,9 @@ import io.lockstep.pgwire.DispatchQueue;
 import io.lockstep.pgwire.FrontendHandler;
 import io.lockstep.pgwire.PgConnection;
 import io.lockstep.pgwire.ScramVerifier;
+import io.lockstep.protocol.activity.ActivityMessage;
+import io.lockstep.protocol.activity.SessionStatus;
+import io.lockstep.protocol.activity.StatementTotals;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.async.LoopFuture;
@@ -85,9 +88,11 @@ public final class LaneBackend implements Backend {
             throw new SqlException(SqlState.INVALID_CATALOG_NAME, "database \"" + database + "\" does not exist")
                     .withHint("The only database is \"" + Session.DATABASE_NAME + "\".");
         }
-        int processId = clients.allocateProcessId();
+        int sessionId = clients.allocateSessionId();
+        int processId = clients.getProcessId(sessionId);
         int secretKey = secretRandom().nextInt();
-        Session session = new Session(lane, connection, processId, requireNonNull(startupParameters.get("user")));
+        Session session =
+                new Session(lane, connection, sessionId, processId, requireNonNull(startupParameters.get("user")));
         session.parameters().initialize(startupParameters);
         ClientHandler handler = new ClientHandler(session, statements, () -> {
             clients.remove(processId);
@@ -103,7 +108,24 @@ public final class LaneBackend implements Backend {
 
     @Override
     public void cancelStatement(int processId, int secretKey) {
-        clients.cancelStatement(processId, secretKey);
+        ActivityMessage.Signal signal = new ActivityMessage.Signal(processId, /* terminates= */ false, null, secretKey);
+        if (!clients.deliverSignal(signal).isFound()) {
+            // A load balancer may have sent the request to another node than the session's.
+            var _ = lane.activities().sendSignal(signal, _ -> {});
+        }
+    }
+
+    List<SessionStatus> listSessions() {
+        return handlersByProcessId.values().stream()
+                .map(ClientHandler::describeSession)
+                .toList();
+    }
+
+    List<StatementTotals> listStatements(boolean resetsCounters) {
+        if (resetsCounters) {
+            lane.statementStatistics().reset();
+        }
+        return lane.statementStatistics().listTotals();
     }
 
     private void terminateSessionsOfDroppedUsers() {

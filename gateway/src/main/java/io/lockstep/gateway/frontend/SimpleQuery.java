@@ -106,7 +106,7 @@ record SimpleQuery(
     private LoopFuture<Void> executeEntry(Entry entry) {
         SqlText.Shape shape = entry.shape;
         if (shape == null) {
-            return executeParsed(entry.parsed);
+            return executeParsed(entry, entry.parsed);
         }
         if (session.token().isAheadOfNode() || !session.hasCurrentSchema()) {
             return executeOriginal(entry);
@@ -118,7 +118,8 @@ record SimpleQuery(
                 .exceptionallyCompose(failure -> Futures.hasSqlState(failure, SqlState.LOCK_NOT_AVAILABLE)
                         ? LoopFuture.failedFuture(failure)
                         : LoopFuture.completedFuture(Optional.empty()))
-                .thenCompose(portal -> portal.isPresent() ? executePortal(portal.get()) : executeOriginal(entry));
+                .thenCompose(
+                        portal -> portal.isPresent() ? executePortal(entry, portal.get()) : executeOriginal(entry));
     }
 
     private LoopFuture<Optional<Portal>> bindShape(PreparedStatement statement, SqlText.Shape shape) {
@@ -139,15 +140,15 @@ record SimpleQuery(
 
     private LoopFuture<Void> executeOriginal(Entry entry) {
         session.cancellation().throwIfCancelled();
-        return registry.startParsing(entry.sql, List.of()).thenCompose(this::executeParsed);
+        return registry.startParsing(entry.sql, List.of()).thenCompose(parsed -> executeParsed(entry, parsed));
     }
 
-    private LoopFuture<Void> executeParsed(ParsedStatement parsed) {
+    private LoopFuture<Void> executeParsed(Entry entry, ParsedStatement parsed) {
         return registry.prepareWhenCurrent(parsed)
-                .thenCompose(statement -> executePortal(new Portal(statement, NO_PARAMETERS, FormatCodes.TEXT)));
+                .thenCompose(statement -> executePortal(entry, new Portal(statement, NO_PARAMETERS, FormatCodes.TEXT)));
     }
 
-    private LoopFuture<Void> executePortal(Portal portal) {
+    private LoopFuture<Void> executePortal(Entry entry, Portal portal) {
         if (portal.parameters().decode().length
                 < portal.statement().parameterTypes().size()) {
             throw new SqlException(
@@ -156,6 +157,7 @@ record SimpleQuery(
                             + portal.statement().parameterTypes().size());
         }
         registry.addPortal("", portal);
+        portal.recordExecution(session, entry.sql);
         return executor.describeAndExecute(portal);
     }
 }

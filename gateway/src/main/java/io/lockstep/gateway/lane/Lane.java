@@ -1,5 +1,8 @@
 package io.lockstep.gateway.lane;
 
+import io.lockstep.gateway.activity.CoarseClock;
+import io.lockstep.gateway.activity.StatementStatistics;
+import io.lockstep.protocol.activity.ActivityClient;
 import io.lockstep.protocol.audit.AuditClient;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.ControllerClient;
@@ -20,6 +23,9 @@ public record Lane(
         ShardScanner scanner,
         ViewClient views,
         AuditClient audits,
+        ActivityClient activities,
+        StatementStatistics statementStatistics,
+        CoarseClock coarseClock,
         CutWaiters cutWaiters,
         LeaseWaiters leaseWaiters,
         TurnQueue pageTurns,

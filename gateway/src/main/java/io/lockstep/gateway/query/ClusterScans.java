@@ -30,6 +30,7 @@ import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the executor with the tables, views and system relations of one query. */
@@ -117,7 +118,7 @@ final class ClusterScans implements ScanProvider {
     @Override
     public RowSource openScan(ScanQuery query) {
         if (query.scan() instanceof Plan.SystemScan scan) {
-            return RowSources.openSystemView(context.session(), scan.name());
+            return RowSources.openSystemView(context, scan.name());
         }
         if (query.scan() instanceof Plan.TableScan(Table table, var _) && lockedRows.hasTable(table)) {
             ScanQuery unlimited = new ScanQuery(
@@ -155,7 +156,7 @@ final class ClusterScans implements ScanProvider {
     @Override
     public @Nullable RowSource openPartialAggregate(ScanQuery query, ScanFragment.Groups groups) {
         return query.scan() instanceof Plan.TableScan && !hasLockedRows(query) && indexes.chooseIndex(query) == null
-                ? createTableScans().openPartialAggregate(query, groups)
+                ? reportPages(query, createTableScans().openPartialAggregate(query, groups))
                 : null;
     }
 
@@ -173,9 +174,21 @@ final class ClusterScans implements ScanProvider {
             // The index may belong to a refill whose lock the statement has not seen.
             throw new SqlException(ShardResult.STALE_PLAN);
         }
-        return index == null
-                ? createTableScans().openScan(query)
-                : new IndexRowSource(context, index, cut == null ? Token.NO_CUT : cut.number());
+        return reportPages(
+                query,
+                index == null
+                        ? createTableScans().openScan(query)
+                        : new IndexRowSource(context, index, cut == null ? Token.NO_CUT : cut.number()));
+    }
+
+    private RowSource reportPages(ScanQuery query, RowSource source) {
+        ObjIntConsumer<String> listener = context.session().activity().getScanListener();
+        return listener == null
+                ? source
+                : RowSources.mapPages(source, page -> {
+                    listener.accept(query.scan().name(), page.rows().size());
+                    return page;
+                });
     }
 
     private TableScans createTableScans() {

@@ -1,12 +1,14 @@
 package io.lockstep.gateway.query;
 
+import com.google.common.base.Enums;
 import com.google.common.base.Splitter;
 import io.lockstep.gateway.session.CommittedCatalog;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.settings.Setting;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Grant;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.User;
 import io.lockstep.sql.system.SystemCatalog;
@@ -24,7 +26,7 @@ public final class InformationFunctions {
     public static @Nullable Object call(Session session, String name, Object[] arguments) {
         return switch (name) {
             case "lockstep.shard_of" -> (long) session.lane().shards().shardOf(KeyCodec.encodeValue(arguments[0]));
-            case "has_table_privilege", "has_schema_privilege", "has_database_privilege" ->
+            case "has_table_privilege", "has_sequence_privilege", "has_schema_privilege", "has_database_privilege" ->
                 hasPrivilege(session, name, arguments);
             default ->
                 SystemCatalog.hasFunction(name)
@@ -61,29 +63,31 @@ public final class InformationFunctions {
     /** {@code arguments} are an optional user, an object, and a list of alternative privileges. */
     private static boolean hasPrivilege(Session session, String function, Object[] arguments) {
         CommittedCatalog committed = getCatalog(session);
-        User user = arguments.length == 3 ? committed.catalog().findUser((String) arguments[0]) : null;
-        if (arguments.length == 3 && user == null) {
-            throw new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + arguments[0] + "\" does not exist");
-        }
-        if (function.equals("has_table_privilege") && arguments[arguments.length - 2] instanceof String relationName) {
-            var _ = committed.callFunction("regclassin", new Object[] {relationName});
-        }
-        return Splitter.on(',')
-                .trimResults()
-                .splitToStream((String) arguments[arguments.length - 1])
-                .map(InformationFunctions::parsePrivilege)
-                .distinct()
-                .anyMatch(
-                        user == null
-                                ? privilege -> WorkMeter.callOnLoop(() -> session.hasPrivilege(privilege))
-                                : user.privilege()::includes);
+        User user = arguments.length == 3
+                ? committed.catalog().getUser((String) arguments[0])
+                : committed.catalog().findUser(session.user());
+        Object object = arguments[arguments.length - 2];
+        boolean isRelation = function.equals("has_table_privilege") || function.equals("has_sequence_privilege");
+        Long relationId = isRelation
+                ? (Long)
+                        (object instanceof String name
+                                ? committed.callFunction("regclassin", new Object[] {name})
+                                : object)
+                : null;
+        return user == null
+                || Splitter.on(',')
+                        .trimResults()
+                        .splitToStream((String) arguments[arguments.length - 1])
+                        .anyMatch(name -> hasPrivilege(user, relationId, name.toUpperCase(Locale.ROOT)));
     }
 
-    private static Privilege parsePrivilege(String name) {
-        return switch (name.toLowerCase(Locale.ROOT)) {
-            case "select", "usage", "connect" -> Privilege.READ;
-            case "insert", "update", "delete" -> Privilege.WRITE;
-            default -> Privilege.ADMIN;
-        };
+    private static boolean hasPrivilege(User user, @Nullable Long relationId, String name) {
+        Grant.Operation operation =
+                Enums.getIfPresent(Grant.Operation.class, name).orNull();
+        if (relationId != null && operation != null) {
+            return user.isAllowed(new Grant(relationId.intValue(), operation))
+                    || (relationId < Catalog.FIRST_ID && operation == Grant.Operation.SELECT);
+        }
+        return name.equals("USAGE") || name.equals("CONNECT") || user.privilege() == Privilege.ADMIN;
     }
 }

@@ -197,7 +197,7 @@ final class KeyedRead {
                         return name.startsWith(RESULT_PREFIX)
                                 ? RowSource.of(results.get(Integer.parseInt(name.substring(RESULT_PREFIX.length())))
                                         .decodeRowsLazily())
-                                : RowSources.openSystemView(context.session(), name);
+                                : RowSources.openSystemView(context, name);
                     };
                     return RowSources.holdMemory(
                             context.session(),

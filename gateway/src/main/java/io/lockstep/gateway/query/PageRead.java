@@ -215,6 +215,7 @@ public final class PageRead {
     }
 
     static LoopFuture<Void> complete(Session session, long rowCount) {
+        session.activity().addRows(rowCount);
         BackendMessages.writeCommandComplete(session.output(), "SELECT", rowCount);
         return LoopFuture.DONE;
     }

@@ -90,8 +90,8 @@ public final class RowSources {
         return ClusterScans.execute(plan, new StatementContext(session, new Object[0]), _ -> input);
     }
 
-    static RowSource openSystemView(Session session, String name) {
-        LoopFuture<List<Object[]>> rows = WorkMeter.callOnLoop(() -> SystemViews.fetchRows(session, name));
+    static RowSource openSystemView(StatementContext context, String name) {
+        LoopFuture<List<Object[]>> rows = WorkMeter.callOnLoop(() -> context.fetchSystemRows(name));
         return new Adapter(
                 (onPage, onError) -> Futures.addCallback(rows, failure -> {
                     if (failure == null) {

@@ -13,12 +13,15 @@ import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Grant;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.type.Jsonb;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that change the session or the cluster, and may have to wait. */
@@ -48,6 +51,11 @@ final class SideEffectFunctions {
                 (session, key) -> session.getAdvisoryLocks().unlock(Arrays.toString(key));
             case "pg_advisory_unlock_all" ->
                 (session, _) -> session.getAdvisoryLocks().releaseSessionLocks().thenApply(_ -> VOID);
+            case "pg_cancel_backend", "pg_terminate_backend" ->
+                (session, arguments) ->
+                        ActivityViews.sendSignal(session, (long) arguments[0], name.equals("pg_terminate_backend"));
+            case "pg_stat_statements_reset" ->
+                (session, _) -> ActivityViews.resetStatements(session).thenApply(_ -> VOID);
             case "pg_sleep" ->
                 (session, seconds) -> session.sleep(
                                 (long) (Math.clamp((double) seconds[0], 0, Integer.MAX_VALUE) * 1e9))
@@ -93,11 +101,25 @@ final class SideEffectFunctions {
     }
 
     private static LoopFuture<Long> advanceSequence(Session session, Object[] arguments) {
-        session.checkAccess(Privilege.WRITE, "nextval()");
+        session.checkAccess(
+                Privilege.WRITE,
+                session.hasPrivilege(Privilege.WRITE) ? List.of() : List.of(chooseNextValueGrant(session, arguments)),
+                "nextval()");
         return useSequence(
                 session,
                 arguments,
                 sequence -> publishSequence(session, sequence).thenCompose(_ -> takeNextValue(session, sequence)));
+    }
+
+    /** Returns a grant of the user that allows {@code nextval}, or else the usual one. INSERT allows it for a column's sequence. */
+    private static Grant chooseNextValueGrant(Session session, Object[] arguments) {
+        Sequence sequence = getSequence(session, arguments);
+        return Stream.of(
+                        new Grant(sequence.ownerTableId(), Grant.Operation.INSERT),
+                        new Grant(sequence.id(), Grant.Operation.UPDATE))
+                .filter(session::isAllowed)
+                .findFirst()
+                .orElse(new Grant(sequence.id(), Grant.Operation.USAGE));
     }
 
     /** Runs {@code action} on the sequence of {@code arguments}, once no other transaction has changed it provisionally. */
@@ -142,7 +164,8 @@ final class SideEffectFunctions {
     }
 
     private static LoopFuture<Long> setSequence(Session session, Object[] arguments) {
-        session.checkAccess(Privilege.WRITE, "setval()");
+        session.checkAccess(
+                Privilege.WRITE, List.of(new Grant((int) (long) arguments[0], Grant.Operation.UPDATE)), "setval()");
         return useSequence(session, arguments, sequence -> setValue(session, sequence, arguments));
     }
 

@@ -3,6 +3,7 @@ package io.lockstep.gateway.query;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
+import io.lockstep.protocol.activity.SessionStatus;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
@@ -16,7 +17,9 @@ import io.lockstep.storage.KeyCodec;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -50,6 +53,8 @@ public final class StatementContext implements EvaluationContext {
     private int replayedReadCount;
     private boolean isCostly;
     private @Nullable WideRowMemory wideRowMemory;
+    private @Nullable Map<String, LoopFuture<List<Object[]>>> systemRowsByName;
+    private @Nullable LoopFuture<List<SessionStatus>> clusterSessions;
 
     // Copies for computations, which must not read the session.
     private @Nullable Long transactionTimestamp;
@@ -124,13 +129,26 @@ public final class StatementContext implements EvaluationContext {
 
     @Override
     public @Nullable Object callSessionFunction(String name, Object[] arguments) {
-        SideEffectFunctions.Implementation function = SideEffectFunctions.find(name);
+        SideEffectFunctions.Implementation function =
+                name.equals("pg_blocking_pids") ? this::listBlockingProcessIds : SideEffectFunctions.find(name);
         if (function != null) {
             return WorkMeter.callOnLoop(() -> callOrReplay(function, name, arguments));
         }
         return SessionReads.isRecorded(name)
                 ? readOrReplay(name, arguments)
                 : InformationFunctions.call(session, name, arguments);
+    }
+
+    /** Every scan and attempt gets the same rows, since a call such as {@code pg_terminate_backend} changes them. */
+    LoopFuture<List<Object[]>> fetchSystemRows(String name) {
+        systemRowsByName = Objects.requireNonNullElseGet(systemRowsByName, HashMap::new);
+        return systemRowsByName.computeIfAbsent(name, _ -> SystemViews.fetchRows(session, name));
+    }
+
+    private LoopFuture<List<Long>> listBlockingProcessIds(Session caller, Object[] arguments) {
+        clusterSessions = Objects.requireNonNullElseGet(clusterSessions, () -> ActivityViews.fetchSessions(caller));
+        return clusterSessions.thenApply(
+                sessions -> ActivityViews.listBlockingProcessIds(sessions, (long) arguments[0]));
     }
 
     /** Returns the next call with a side effect, if an earlier attempt has made it. */

@@ -58,43 +58,64 @@ public final class SystemViews {
 
     private record Definition(List<ResultColumn> columns, Function<Session, LoopFuture<List<Object[]>>> rows) {}
 
-    private static final ImmutableMap<String, Definition> DEFINITIONS = ImmutableMap.of(
-            "lockstep.shards",
-            defineStatus(
-                    "shard_id int4, leader_node_id int4, commit_index int8, replica_node_ids text",
-                    SystemViews::listShards),
-            "lockstep.nodes",
-            defineStatus(
-                    "node_id int4, sql_host text, sql_port int4, state text, roles text, hosted_roles text, "
-                            + "zone text, draining bool, sql_address text, http_address text, slow bool, "
-                            + "max_feature_version int4",
-                    SystemViews::listNodes),
-            "lockstep.catalog",
-            new Definition(parseColumns("cluster_id int8, definition bytea"), SystemViews::exportCatalog),
-            "lockstep.sequences",
-            new Definition(
-                    parseColumns("sequence_name text, last_value int8, cluster_reset_count int8"),
-                    SystemViews::listSequences),
-            "lockstep.invalid_definitions",
-            defineLocal("relation_name text, kind text, name text, message text", SystemViews::listInvalidDefinitions),
-            "lockstep.settings",
-            defineLocal("name text, setting int4", SystemViews::listSettings),
-            "pg_catalog.pg_settings",
-            new Definition(
-                    parseColumns("name text, setting text"),
-                    session -> LoopFuture.completedFuture(session.settings().listValues())),
-            "lockstep.view_positions",
-            defineRemote(
-                    "view_name text, partition_id int4, node_id int4, cut int8, shard_id int4, applied_index int8, lag_ms int8, generation int8",
-                    SystemViews::listPositions),
-            "lockstep.view_builds",
-            defineRemote(
-                    "view_name text, generation int8, state text, rows_done int8, rows_total int8, failure text, read_error text",
-                    SystemViews::listBuilds),
-            "lockstep.audits",
-            defineRemote(
-                    "view_name text, cut int8, row_count int8, mismatch_count int8, finished_at timestamptz, detail text, is_current bool",
-                    SystemViews::listAudits));
+    private static final ImmutableMap<String, Definition> DEFINITIONS = ImmutableMap.<String, Definition>builder()
+            .put(
+                    "lockstep.shards",
+                    defineStatus(
+                            "shard_id int4, leader_node_id int4, commit_index int8, replica_node_ids text",
+                            SystemViews::listShards))
+            .put(
+                    "lockstep.nodes",
+                    defineStatus(
+                            "node_id int4, sql_host text, sql_port int4, state text, roles text, hosted_roles text, "
+                                    + "zone text, draining bool, sql_address text, http_address text, slow bool, "
+                                    + "max_feature_version int4",
+                            SystemViews::listNodes))
+            .put(
+                    "lockstep.catalog",
+                    new Definition(parseColumns("cluster_id int8, definition bytea"), SystemViews::exportCatalog))
+            .put(
+                    "lockstep.sequences",
+                    new Definition(
+                            parseColumns("sequence_name text, last_value int8, cluster_reset_count int8"),
+                            SystemViews::listSequences))
+            .put(
+                    "lockstep.invalid_definitions",
+                    defineLocal(
+                            "relation_name text, kind text, name text, message text",
+                            SystemViews::listInvalidDefinitions))
+            .put("lockstep.settings", defineLocal("name text, setting int4", SystemViews::listSettings))
+            .put(
+                    "lockstep.view_positions",
+                    defineRemote(
+                            "view_name text, partition_id int4, node_id int4, cut int8, shard_id int4, applied_index int8, lag_ms int8, generation int8",
+                            SystemViews::listPositions))
+            .put(
+                    "lockstep.view_builds",
+                    defineRemote(
+                            "view_name text, generation int8, state text, rows_done int8, rows_total int8, failure text, read_error text",
+                            SystemViews::listBuilds))
+            .put(
+                    "lockstep.audits",
+                    defineRemote(
+                            "view_name text, cut int8, row_count int8, mismatch_count int8, finished_at timestamptz, detail text, is_current bool",
+                            SystemViews::listAudits))
+            .put(
+                    "pg_catalog.pg_settings",
+                    new Definition(
+                            parseColumns("name text, setting text"),
+                            session -> LoopFuture.completedFuture(
+                                    session.settings().listValues())))
+            .put(
+                    "pg_catalog.pg_stat_activity",
+                    new Definition(parseColumns(ActivityViews.ACTIVITY_COLUMNS), ActivityViews::listActivity))
+            .put(
+                    "pg_catalog.pg_locks",
+                    new Definition(parseColumns(ActivityViews.LOCK_COLUMNS), ActivityViews::listLocks))
+            .put(
+                    "pg_catalog.pg_stat_statements",
+                    new Definition(parseColumns(ActivityViews.STATEMENT_COLUMNS), ActivityViews::listStatements))
+            .buildOrThrow();
 
     /** The columns of each view, by qualified name. */
     public static final ImmutableMap<String, List<ResultColumn>> COLUMNS =
@@ -351,7 +372,7 @@ public final class SystemViews {
                 .toList();
     }
 
-    private static Object[] createRow(@Nullable Object... values) {
+    static Object[] createRow(@Nullable Object... values) {
         return Arrays.stream(values)
                 .map(value -> switch (value) {
                     case Integer number -> number.longValue();

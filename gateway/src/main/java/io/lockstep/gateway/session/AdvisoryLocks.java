@@ -202,7 +202,7 @@ public final class AdvisoryLocks {
         long sentNanos = session.lane().loop().nowNanos();
         return session.lane()
                 .controller()
-                .tryLock(session.processId(), key, false)
+                .tryLock(session.sessionId(), key, false)
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         // The outcome is unknown, so the lock may have been granted.
@@ -218,7 +218,7 @@ public final class AdvisoryLocks {
     private void releaseIfUnused(String key) {
         if (!isHeld(key)) {
             lastRequest = lastRequest.handleCompose(
-                    (_, _) -> session.lane().controller().unlock(session.processId(), key, false));
+                    (_, _) -> session.lane().controller().unlock(session.sessionId(), key, false));
         }
     }
 }

@@ -64,6 +64,7 @@ final class LockWaitReporter implements Cancellable {
     private final Wait wait;
     private final UUID waitId;
     private final long startMicros;
+    private final Cancellable registration;
     private final Map<Integer, Recipient> recipientsByNodeId = new HashMap<>();
     private Cancellable timer;
     private long roundCount;
@@ -74,6 +75,7 @@ final class LockWaitReporter implements Cancellable {
         this.session = session;
         this.loop = session.lane().loop();
         this.wait = wait;
+        this.registration = session.activity().addLockWait(wait::streamAwaitedLocks);
         this.waitId = new UUID(loop.random().nextLong(), loop.random().nextLong());
         this.startMicros = wait.getStartTimestamp(
                 DateTimes.fromUnixMicros(loop.wallClockMicros()) - NANOSECONDS.toMicros(elapsedNanos));
@@ -89,6 +91,7 @@ final class LockWaitReporter implements Cancellable {
     @Override
     public void cancel() {
         isCancelled = true;
+        registration.cancel();
         timer.cancel();
     }
 

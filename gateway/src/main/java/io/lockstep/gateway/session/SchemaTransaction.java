@@ -214,7 +214,7 @@ public final class SchemaTransaction implements SchemaParticipant {
                 null,
                 session.findAuthor(
                         !changesRelations && userChanges.changesOnlyPasswordOf(session.user())
-                                ? Privilege.READ
+                                ? Privilege.NONE
                                 : Privilege.ADMIN));
         commitPreconditions.checkCatalog(catalog);
         // Without a commit point, nothing else validates them before the rows commit.

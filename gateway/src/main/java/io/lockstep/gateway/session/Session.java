@@ -3,6 +3,7 @@ package io.lockstep.gateway.session;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Streams;
+import io.lockstep.gateway.activity.SessionActivity;
 import io.lockstep.gateway.async.Cancellation;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.CutWaiters;
@@ -23,9 +24,13 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.ChangePreconditions;
+import io.lockstep.sql.catalog.Grant;
 import io.lockstep.sql.catalog.Privilege;
+import io.lockstep.sql.catalog.RelationKind;
 import io.lockstep.sql.catalog.User;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -47,7 +52,9 @@ public final class Session {
 
     private final Lane lane;
     private final PgConnection connection;
+    private final int sessionId;
     private final int processId;
+    private final SessionActivity activity;
     private final String user;
     private final int userId;
     private final Cancellation cancellation = new Cancellation();
@@ -58,14 +65,19 @@ public final class Session {
     private final TransactionCoordinator coordinator;
     private @Nullable AdvisoryLocks advisoryLocks;
     private final SequenceValues sequenceValues = new SequenceValues();
-    private @Nullable Privilege privilege;
+    /** The committed definition of the session's user, or null if it has been dropped. */
+    private @Nullable User currentUser;
+
+    private boolean isWriter;
     private long privilegeCatalogVersion = -1;
     private long progress;
 
-    public Session(Lane lane, PgConnection connection, int processId, String user) {
+    public Session(Lane lane, PgConnection connection, int sessionId, int processId, String user) {
         this.lane = lane;
         this.connection = connection;
+        this.sessionId = sessionId;
         this.processId = processId;
+        this.activity = new SessionActivity(lane.loop(), lane.coarseClock());
         this.user = user;
         this.userId = findUserId(lane.cluster().metadata().catalog(), user);
         this.token = new SessionToken(this, lane);
@@ -92,6 +104,15 @@ public final class Session {
     /** Returns the destination of the next backend message. */
     public ByteWriter output() {
         return connection.output().writer();
+    }
+
+    /** Returns the id under which the controller records the advisory locks and change feeds of this session. */
+    public int sessionId() {
+        return sessionId;
+    }
+
+    public SessionActivity activity() {
+        return activity;
     }
 
     public int processId() {
@@ -150,7 +171,7 @@ public final class Session {
         }
     }
 
-    Stream<LockId> streamHeldLocks() {
+    public Stream<LockId> streamHeldLocks() {
         return Streams.concat(
                 schema.tableLocks().streamHeldLocks(),
                 coordinator.rows().streamHeldLocks(),
@@ -179,17 +200,42 @@ public final class Session {
         return progress;
     }
 
-    /** Checks the committed catalog, so that revoking a privilege affects open sessions. */
+    /** Returns false for every privilege, even {@code NONE}, once the user has been dropped. */
     public boolean hasPrivilege(Privilege required) {
+        User entry = findCurrentUser();
+        return userId == NO_USER || (entry != null && entry.privilege().includes(required));
+    }
+
+    /** Returns whether the user may write to any relation. */
+    public boolean isWriter() {
+        return hasPrivilege(Privilege.WRITE) || isWriter;
+    }
+
+    public boolean isAllowed(Grant grant) {
+        User entry = findCurrentUser();
+        return userId == NO_USER || (entry != null && entry.isAllowed(grant));
+    }
+
+    /** Returns the first of {@code grants} that the user lacks, or null. */
+    public @Nullable Grant findMissingGrant(List<Grant> grants) {
+        for (int i = 0; i < grants.size(); i++) {
+            if (!isAllowed(grants.get(i))) {
+                return grants.get(i);
+            }
+        }
+        return null;
+    }
+
+    /** Reads the committed catalog, so that revoking a privilege affects open sessions. */
+    private @Nullable User findCurrentUser() {
         Catalog catalog = lane.cluster().metadata().catalog();
         if (catalog.version() != privilegeCatalogVersion) {
             User entry = catalog.findUser(user);
-            privilege = userId == NO_USER
-                    ? Privilege.ADMIN
-                    : entry != null && entry.id() == userId ? entry.privilege() : null;
+            currentUser = entry != null && entry.id() == userId ? entry : null;
+            isWriter = currentUser != null && currentUser.isWriter();
             privilegeCatalogVersion = catalog.version();
         }
-        return privilege != null && privilege.includes(required);
+        return currentUser;
     }
 
     /** Returns this session's user as the author of a schema change, or null if the session has no user. */
@@ -199,16 +245,43 @@ public final class Session {
 
     /** Throws unless the user may run {@code operation} in the current transaction. */
     public void checkAccess(Privilege required, String operation) {
+        checkAccess(required, List.of(), operation);
+    }
+
+    /** Like {@link #checkAccess(Privilege, String)}. Together, {@code grants} replace the privilege to read or write. */
+    public void checkAccess(Privilege required, List<Grant> grants, String operation) {
+        if (!hasPrivilege(Privilege.WRITE) || required == Privilege.ADMIN) {
+            checkPrivilege(required == Privilege.ADMIN ? required : Privilege.NONE, operation);
+            Grant missing = findMissingGrant(grants);
+            if (missing != null) {
+                throw createMissingGrantError(missing);
+            }
+        }
+        if (required != Privilege.READ && transaction.isolation().isReadOnly()) {
+            throw new SqlException(
+                    SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + operation + " in a read-only transaction");
+        }
+    }
+
+    public void checkPrivilege(Privilege required, String operation) {
         if (!hasPrivilege(required)) {
             throw new SqlException(
                     SqlState.INSUFFICIENT_PRIVILEGE,
                     "permission denied: %s needs the %s privilege, which user \"%s\" lacks"
                             .formatted(operation, required.name().toLowerCase(Locale.ROOT), user));
         }
-        if (required != Privilege.READ && transaction.isolation().isReadOnly()) {
-            throw new SqlException(
-                    SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + operation + " in a read-only transaction");
-        }
+    }
+
+    private SqlException createMissingGrantError(Grant grant) {
+        CatalogObject relation = transaction.getCatalog().findRelation(grant.relationId());
+        return new SqlException(
+                        SqlState.INSUFFICIENT_PRIVILEGE,
+                        "permission denied for "
+                                + (relation == null
+                                        ? "relation " + grant.relationId()
+                                        : RelationKind.of(relation) + " " + relation.name()))
+                .withHint("User \"%s\" needs %s on it, or the %s privilege."
+                        .formatted(user, grant.operation(), grant.operation().getIncludingPrivilege()));
     }
 
     public void sendWarning(String sqlState, String message) {

@@ -15,6 +15,7 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Privilege;
+import io.lockstep.sql.catalog.User;
 import io.lockstep.sql.plan.SessionCommand.Isolation;
 import io.lockstep.sql.plan.SessionCommand.TransactionModes;
 import java.util.List;
@@ -58,8 +59,12 @@ public final class SessionParameters {
         this.sequenceMemory = session.connection().memory().createAllocation("sequence values");
     }
 
-    /** Applies the start-up packet, whose values are the ones that RESET restores. */
+    /** Applies the user's defaults and the start-up packet, which together are what RESET restores. */
     public void initialize(Map<String, String> startupParameters) {
+        User user = session.lane().cluster().metadata().catalog().findUser(session.user());
+        if (user != null) {
+            user.settings().forEach((name, value) -> set(name, value, false));
+        }
         StartupOptions.listAssignments(startupParameters)
                 .forEach(entry -> set(entry.getKey(), entry.getValue(), false));
         finishTransaction(true);

@@ -3,7 +3,6 @@ package io.lockstep.gateway.session;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.plan.SessionCommand.Isolation;
 import io.lockstep.sql.plan.SessionCommand.TransactionModes;
 import io.lockstep.storage.ByteKey;
@@ -55,7 +54,7 @@ public final class TransactionIsolation {
 
     /** A user who cannot write gets repeatable reads from a cut, because a lock would let that user block writers. */
     private boolean isRepeatableReader() {
-        return !session.hasPrivilege(Privilege.WRITE) && getLevel() != Isolation.READ_COMMITTED;
+        return !session.isWriter() && getLevel() != Isolation.READ_COMMITTED;
     }
 
     /** Returns whether a read must hold the lock on its shard key value. */
@@ -82,7 +81,7 @@ public final class TransactionIsolation {
     }
 
     private boolean isRepeatableWriter() {
-        return !isReadOnly() && session.hasPrivilege(Privilege.WRITE) && getLevel() != Isolation.READ_COMMITTED;
+        return !isReadOnly() && session.isWriter() && getLevel() != Isolation.READ_COMMITTED;
     }
 
     Isolation getLevel() {

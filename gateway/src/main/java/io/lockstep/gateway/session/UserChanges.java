@@ -13,9 +13,7 @@ final class UserChanges {
     private final List<Step> steps = new ArrayList<>(0);
 
     static boolean isUserChange(CatalogChange change) {
-        return change instanceof CatalogChange.CreateUser
-                || change instanceof CatalogChange.AlterUser
-                || change instanceof CatalogChange.DropUser;
+        return change instanceof CatalogChange.UserChange;
     }
 
     /** Adds {@code change}, which was bound against {@code catalog}. */

@@ -84,6 +84,14 @@ public final class Settings {
         return new Settings(ImmutableMap.copyOf(changed));
     }
 
+    public Settings withAll(Map<String, String> valuesByName) {
+        Settings result = this;
+        for (Map.Entry<String, String> entry : valuesByName.entrySet()) {
+            result = result.with(entry.getKey(), entry.getValue());
+        }
+        return result;
+    }
+
     /** Returns the heap that this assignment needs in addition to {@code other}, with which it may share values. */
     @SuppressWarnings("ReferenceEquality") // An equal copy of a value takes memory of its own.
     public long estimateBytesBeyond(Settings other) {

@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import io.lockstep.gateway.query.ConstraintCheck;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
+import io.lockstep.gateway.settings.Settings;
 import io.lockstep.pgwire.ScramVerifier;
 import io.lockstep.protocol.layout.ViewQueryValidator;
 import io.lockstep.runtime.async.LoopFuture;
@@ -39,6 +40,14 @@ final class AdminCommands {
         }
         if (change instanceof CatalogChange.DropUser(String name) && name.equals(session.user())) {
             throw new SqlException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
+        }
+        if (change instanceof CatalogChange.SetUserDefault(String userName, String name, String value)
+                && name != null
+                && value != null) {
+            // A default that cannot be set would refuse the user's logins.
+            var _ = Settings.DEFAULTS
+                    .withAll(catalog.getUser(userName).settings())
+                    .with(name, value);
         }
         validateViews(change);
         return session.schema()
@@ -124,10 +133,7 @@ final class AdminCommands {
         }
         String verifier = password == null ? null : createVerifier(session, catalog, password);
         CatalogChange change = user.isNew()
-                ? new CatalogChange.CreateUser(
-                        user.name(),
-                        requireNonNull(verifier),
-                        Objects.requireNonNullElse(user.privilege(), Privilege.READ))
+                ? new CatalogChange.CreateUser(user.name(), requireNonNull(verifier), requireNonNull(user.privilege()))
                 : new CatalogChange.AlterUser(user.name(), verifier, user.privilege());
         return changeSchema(session, catalog, new Command.Ddl(change, List.of(), List.of()));
     }

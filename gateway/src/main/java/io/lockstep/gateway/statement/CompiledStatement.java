@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class CompiledStatement {
     /** The statement of an empty query string, and the only one without a tag. */
     static final BoundStatement EMPTY_STATEMENT =
-            new BoundStatement(new Command.Query(Plans.SINGLE_ROW, null), "", List.of(), null, true);
+            new BoundStatement(new Command.Query(Plans.SINGLE_ROW, null), "", List.of(), null, true, List.of());
 
     private final Catalog catalog;
     private final ZoneId timeZone;
@@ -312,14 +312,20 @@ final class CompiledStatement {
             case Command.Query select -> select;
             case Command.CopyTo copy -> new Command.Query(copy.plan(), null);
             case Command.DeclareCursor cursor -> findQuery(cursor.query().command());
+            case Command.Explain explain
+            when explain.executes() -> findQuery(explain.statement().command());
             default -> null;
         };
     }
 
     private static Command.@Nullable Write findWrite(Command command) {
-        return command instanceof Command.CopyFrom copy
-                ? copy.insert()
-                : command instanceof Command.Write change ? change : null;
+        return switch (command) {
+            case Command.Write change -> change;
+            case Command.CopyFrom copy -> copy.insert();
+            case Command.Explain explain
+            when explain.executes() -> findWrite(explain.statement().command());
+            default -> null;
+        };
     }
 
     private static Privilege getRequiredPrivilege(Command command) {
@@ -327,6 +333,8 @@ final class CompiledStatement {
             case Command.Query select -> select.lock() == null ? Privilege.READ : Privilege.WRITE;
             case Command.DeclareCursor cursor ->
                 getRequiredPrivilege(cursor.query().command());
+            case Command.Explain explain
+            when explain.executes() -> getRequiredPrivilege(explain.statement().command());
             case Command.CopyTo _, Command.Subscribe _, Command.Explain _, Command.Execute _, SessionCommand _ ->
                 Privilege.READ;
             case Command.DefineUser _ ->

@@ -197,7 +197,9 @@ final class DeferredReplies {
                         out = output.writer();
                     }
                 }
-                CommandTags.writeCompletion(out, reply.command, reply.outcome.countRows());
+                long rowCount = reply.outcome.countRows();
+                reply.statement.parsed().getCounters(session).addRows(rowCount);
+                CommandTags.writeCompletion(out, reply.command, rowCount);
                 int endOffset = index + 1 < replies.size() ? replies.get(index + 1).outputOffset : deferred.size();
                 out.writeBytes(deferred.array(), reply.outputOffset, endOffset - reply.outputOffset);
             }

@@ -42,7 +42,8 @@ final class PageReadExecutor {
                                 session.settings().timeZone())
                         && statement.catalog().tableLocks().isEmpty()
                         && statement.requiredPrivilege() == Privilege.READ
-                        && session.hasPrivilege(Privilege.READ)
+                        && (session.hasPrivilege(Privilege.READ)
+                                || session.findMissingGrant(statement.bound().requiredGrants()) == null)
                         && pageRead.isAvailable(session)
                 ? statement
                 : null;

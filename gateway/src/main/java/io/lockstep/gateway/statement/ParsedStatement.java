@@ -2,6 +2,9 @@ package io.lockstep.gateway.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
+import io.lockstep.gateway.activity.QueryText;
+import io.lockstep.gateway.activity.StatementCounters;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.SystemViews;
 import io.lockstep.gateway.session.CommittedCatalog;
@@ -26,6 +29,7 @@ import io.lockstep.sql.parser.SqlParser;
 import io.lockstep.sql.parser.SqlText;
 import io.lockstep.sql.plan.BoundStatement;
 import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.syntax.Statement;
 import io.lockstep.sql.system.SystemCatalog;
 import io.lockstep.sql.type.SqlType;
@@ -42,6 +46,7 @@ public final class ParsedStatement {
 
     private final @Nullable Statement syntax;
     private final List<SqlType> declaredTypes;
+    private final String text;
     private final int textLength;
     private final long syntaxBytes;
     private final boolean expandsViews;
@@ -49,6 +54,7 @@ public final class ParsedStatement {
     private int holderCount;
     private @Nullable MemoryReservation memory;
     private @Nullable CompiledStatement compiled;
+    private @Nullable StatementCounters counters;
 
     /** The outcome of binding. */
     private sealed interface Attempt {}
@@ -67,6 +73,7 @@ public final class ParsedStatement {
         }
         this.syntax = statements.isEmpty() ? null : SqlParser.parse(statements.getFirst());
         this.declaredTypes = declaredTypes;
+        this.text = QueryText.truncate(sql);
         this.textLength = sql.length();
         this.expandsViews = false;
         // The other half was for tokens and copies of the text.
@@ -82,6 +89,7 @@ public final class ParsedStatement {
         this.expandsViews = expandsViews;
         this.syntax = original.syntax;
         this.declaredTypes = declaredTypes;
+        this.text = original.text;
         this.textLength = original.textLength;
         this.syntaxBytes = 0;
     }
@@ -102,6 +110,23 @@ public final class ParsedStatement {
         if (--holderCount == 0) {
             requireNonNull(memory).release();
         }
+    }
+
+    /** Returns the beginning of the statement's text. */
+    String getText() {
+        return text;
+    }
+
+    StatementCounters getCounters(Session session) {
+        if (counters == null || !counters.isCurrentFor(session.user())) {
+            // Each request of a pool may set another token.
+            String query =
+                    syntax instanceof Statement.Utility(var _, SessionCommand.SetSetting set) && set.value() != null
+                            ? QueryText.truncate("SET " + set.name() + " = $1")
+                            : CharMatcher.whitespace().trimAndCollapseFrom(text, ' ');
+            counters = session.lane().statementStatistics().getCounters(session.user(), query);
+        }
+        return counters;
     }
 
     int textLength() {

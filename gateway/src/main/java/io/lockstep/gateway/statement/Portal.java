@@ -2,6 +2,7 @@ package io.lockstep.gateway.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.gateway.activity.StatementCounters;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.write.PreparedWrite;
@@ -81,6 +82,21 @@ public final class Portal {
 
     public PackedParameters parameters() {
         return parameters;
+    }
+
+    /** Reports an execution of this portal to {@code pg_stat_activity} and {@code pg_stat_statements}. */
+    public void recordExecution(Session session) {
+        recordExecution(session, statement().parsed().getText());
+    }
+
+    /** Like {@link #recordExecution(Session)}, for a statement whose client has sent {@code sql}, with literals. */
+    public void recordExecution(Session session, String sql) {
+        StatementCounters counters = statement().parsed().getCounters(session);
+        if (hasStarted) {
+            session.activity().continueStatement(counters);
+        } else {
+            session.activity().beginStatement(sql, counters);
+        }
     }
 
     /** Writes RowDescription or NoData. */

@@ -84,7 +84,10 @@ final class ResultCursor {
                                 ? sendPage(session, maxRowCount, encoder)
                                 : fetchPage(session))
                 .whenComplete((_, failure) -> closeOnFailure(failure))
-                .thenApply(_ -> sentRowCount);
+                .thenApply(_ -> {
+                    session.activity().addRows(sentRowCount);
+                    return sentRowCount;
+                });
     }
 
     /** Fixes the snapshot, which a read of one view chooses only with its first page. */

@@ -207,7 +207,10 @@ public final class StatementExecutor {
     }
 
     private LoopFuture<Void> startCompiled(CompiledStatement statement, Portal portal, long rowLimit) {
-        session.checkAccess(statement.requiredPrivilege(), statement.bound().tag());
+        session.checkAccess(
+                statement.requiredPrivilege(),
+                statement.bound().requiredGrants(),
+                statement.bound().tag());
         if (session.coordinator().hasOnlyDdlBeforeBlock()) {
             if (needsDdlBeforeBlockCommitted(statement.command())) {
                 return session.coordinator().commitDdlBeforeBlock().thenCompose(_ -> bindToCatalog(portal, rowLimit));
@@ -382,6 +385,9 @@ public final class StatementExecutor {
                         .thenCompose(rows -> Cursors.copyOut(session, portal, copy.options(), copy.columns(), rows));
             case Command.DeclareCursor cursor ->
                 completeWithTag(tag, Cursors.declare(session, registry, statement, cursor, portal));
+            case Command.Explain explain
+            when explain.executes() ->
+                sendResult(portal, tag, rowLimit, ExplainAnalyze.execute(session, statement, explain, portal));
             case Command.Explain explain ->
                 sendResult(
                         portal,
@@ -446,6 +452,7 @@ public final class StatementExecutor {
                     LoopFuture.completedFuture(RowSource.of(List.<Object[]>of(row))));
         }
         portal.createRowEncoder(session).accept(session.output(), row);
+        session.activity().addRows(1);
         CommandTags.writeCompletion(session.output(), tag, 1);
         return LoopFuture.DONE;
     }

@@ -3,6 +3,7 @@ package io.lockstep.sql.analyzer;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Grant;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.function.CastContext;
@@ -18,11 +19,13 @@ import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.sql.plan.ShardKeyFilter;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.syntax.QuerySyntax;
+import io.lockstep.sql.syntax.RelationName;
 import io.lockstep.sql.syntax.Statement;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /** Binds parsed statements under one catalog version. */
 public final class Analyzer {
@@ -83,16 +86,17 @@ public final class Analyzer {
                 BoundQuery query = bindResult(copy.query(), analysis);
                 yield BoundCommand.withoutRows(new Command.CopyTo(query.plan(), query.columns(), copy.options()));
             }
-            case Statement.Subscribe subscribe ->
-                BoundCommand.withoutRows(new Command.Subscribe(
-                        analysis.getRelations()
-                                .getTableOrView(subscribe.relation())
-                                .id(),
-                        subscribe.afterCut(),
-                        subscribe.options()));
+            case Statement.Subscribe subscribe -> {
+                int relationId = analysis.getRelations()
+                        .getTableOrView(subscribe.relation())
+                        .id();
+                analysis.getRelations().requireGrant(relationId, Grant.Operation.SELECT);
+                yield BoundCommand.withoutRows(
+                        new Command.Subscribe(relationId, subscribe.afterCut(), subscribe.options()));
+            }
             case Statement.Explain explain ->
                 new BoundCommand(
-                        new Command.Explain(bindStatement(explain.statement(), analysis)),
+                        new Command.Explain(bindStatement(explain.statement(), analysis), explain.executes()),
                         List.of(ResultColumn.of("QUERY PLAN", SqlType.TEXT)));
             case Statement.DeclareCursor declare ->
                 BoundCommand.withoutRows(new Command.DeclareCursor(
@@ -103,13 +107,40 @@ public final class Analyzer {
     }
 
     private static BoundStatement bindStatement(Statement statement, Analysis analysis) {
+        requireWriteGrants(statement, analysis.getRelations());
         BoundCommand bound = bind(statement, analysis);
         return new BoundStatement(
                 bound.command(),
                 statement.tag(),
                 analysis.getParameterTypes(),
                 bound.columns(),
-                analysis.treatsParametersAsLiterals());
+                analysis.treatsParametersAsLiterals(),
+                analysis.getRelations().listRequiredGrants());
+    }
+
+    private static void requireWriteGrants(Statement statement, RelationResolver relations) {
+        BiConsumer<RelationName, Grant.Operation> require = (name, operation) ->
+                relations.requireGrant(relations.getTable(name).id(), operation);
+        BiConsumer<Statement.Target, Grant.Operation> requireForTarget = (target, operation) -> {
+            require.accept(target.table(), operation);
+            if (!target.returning().isEmpty()) {
+                require.accept(target.table(), Grant.Operation.SELECT);
+            }
+        };
+        switch (statement) {
+            case Statement.Insert insert -> {
+                requireForTarget.accept(insert.target(), Grant.Operation.INSERT);
+                if (insert.onConflict() != null
+                        && !insert.onConflict().assignments().isEmpty()) {
+                    require.accept(insert.target().table(), Grant.Operation.UPDATE);
+                    require.accept(insert.target().table(), Grant.Operation.SELECT);
+                }
+            }
+            case Statement.Update update -> requireForTarget.accept(update.target(), Grant.Operation.UPDATE);
+            case Statement.Delete delete -> requireForTarget.accept(delete.target(), Grant.Operation.DELETE);
+            case Statement.CopyFrom copy -> require.accept(copy.table(), Grant.Operation.INSERT);
+            default -> {}
+        }
     }
 
     private static List<Expression> bindArguments(Statement.Execute execute, Analysis analysis) {
@@ -131,10 +162,11 @@ public final class Analyzer {
                     SqlState.UNDEFINED_TABLE,
                     "relation \"" + locking.relation() + "\" in FOR UPDATE clause not found in FROM clause");
         }
-        return new BoundCommand(
-                new Command.Query(
-                        query.plan(), syntax instanceof QuerySyntax.Locking ? createLock(query.plan()) : null),
-                query.columns());
+        WritePlan.Lock lock = syntax instanceof QuerySyntax.Locking ? createLock(query.plan()) : null;
+        if (lock != null) {
+            analysis.getRelations().requireGrant(lock.tableId(), Grant.Operation.UPDATE);
+        }
+        return new BoundCommand(new Command.Query(query.plan(), lock), query.columns());
     }
 
     /** Binds a query whose rows go to the client. Object identifiers become names, which only the catalog knows. */

@@ -82,6 +82,9 @@ final class DdlBinder {
             case DdlSyntax.Drop drop -> new DropBinder(analysis).bindDrop(drop);
             case DdlSyntax.Truncate truncate -> new DropBinder(analysis).bindTruncate(truncate);
             case DdlSyntax.RefreshView refresh -> new Command.RefreshView(getViewId(refresh.name()));
+            case DdlSyntax.ChangeGrants grants -> createCommand(new GrantBinder(analysis).bindGrants(grants));
+            case DdlSyntax.GrantUsage usage -> new GrantBinder(analysis).bindUsage(usage);
+            case DdlSyntax.RevokePrivilege revoke -> createCommand(new GrantBinder(analysis).bindRevoke(revoke));
             case DdlSyntax.DropUser drop ->
                 drop.ifExists() && catalog.findUser(drop.name()) == null
                         ? createSkip("role \"" + drop.name() + "\" does not exist")

@@ -4,6 +4,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.Grant;
 import io.lockstep.sql.catalog.RelationKind;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.View;
@@ -13,6 +14,7 @@ import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.syntax.RelationName;
 import io.lockstep.sql.system.SystemCatalog;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class RelationResolver {
     private final Catalog catalog;
     private final Map<String, List<ResultColumn>> systemViews;
+    private final Set<Grant> requiredGrants = new LinkedHashSet<>();
+    private int writtenTableId;
     private boolean expandsViews;
 
     RelationResolver(Catalog catalog, Map<String, List<ResultColumn>> systemViews) {
@@ -32,6 +36,36 @@ final class RelationResolver {
     /** Makes {@link #scanRelation} return the query of a view instead of its stored rows. */
     void enableViewExpansion() {
         expandsViews = true;
+    }
+
+    /** Records that the statement's user must be allowed {@code operation} on the relation {@code relationId}. */
+    void requireGrant(int relationId, Grant.Operation operation) {
+        requiredGrants.add(new Grant(relationId, operation));
+        if (operation != Grant.Operation.SELECT) {
+            writtenTableId = relationId;
+        }
+    }
+
+    /** Records that the statement reads {@code column}. Of the table that it writes, only this shows that it needs SELECT. */
+    void recordColumnRead(ResultColumn column) {
+        if (column.relationId() != 0 && column.relationId() == writtenTableId) {
+            requireGrant(column.relationId(), Grant.Operation.SELECT);
+        }
+    }
+
+    List<Grant> listRequiredGrants() {
+        return List.copyOf(requiredGrants);
+    }
+
+    void checkSchema(String schema) {
+        if (!schema.equals("public")) {
+            throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + schema + "\" does not exist");
+        }
+    }
+
+    List<CatalogObject> listRelations(String schema) {
+        checkSchema(schema);
+        return catalog.getRelations();
     }
 
     @Nullable
@@ -78,6 +112,7 @@ final class RelationResolver {
             return systemScan;
         }
         CatalogObject relation = getTableOrView(name);
+        requireGrant(relation.id(), Grant.Operation.SELECT);
         Plan scan = relation instanceof Table table
                 ? new Plan.TableScan(table, table.getVisibleColumns())
                 : Plans.scanView((View) relation);

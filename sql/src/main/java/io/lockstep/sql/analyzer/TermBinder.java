@@ -65,7 +65,11 @@ final class TermBinder {
 
     private Expression bindNode(Term term) {
         return switch (term) {
-            case Term.ColumnName name -> scope.resolveColumn(name).value();
+            case Term.ColumnName name -> {
+                Scope.Field field = scope.resolveColumn(name);
+                analysis.getRelations().recordColumnRead(field.column());
+                yield field.value();
+            }
             case Term.Constant constant -> constant.value();
             case Term.Parameter parameter -> analysis.getParameter(parameter.index());
             case Term.Infix(String symbol, Term.RowValue left, Term.RowValue right) ->

@@ -326,6 +326,14 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
                 .orElse(null);
     }
 
+    public User getUser(String name) {
+        User user = findUser(name);
+        if (user == null) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist");
+        }
+        return user;
+    }
+
     public Table getTable(int id) {
         return requireFound(findTable(id), id);
     }

@@ -36,15 +36,26 @@ public sealed interface CatalogChange {
     /** Drops a table, view, dataflow-maintained index or sequence, with the indexes and sequences that it owns. */
     record Drop(int id) implements CatalogChange {}
 
-    record CreateUser(String name, String scramVerifier, Privilege privilege) implements CatalogChange {}
+    /** A change that no rollback undoes, so a transaction applies it only when it commits. */
+    sealed interface UserChange extends CatalogChange {}
+
+    record CreateUser(String name, String scramVerifier, Privilege privilege) implements UserChange {}
 
     /** Changes the attributes that are not null. */
     record AlterUser(
             String name,
             @Nullable String scramVerifier,
-            @Nullable Privilege privilege) implements CatalogChange {}
+            @Nullable Privilege privilege) implements UserChange {}
 
-    record DropUser(String name) implements CatalogChange {}
+    record DropUser(String name) implements UserChange {}
+
+    record ChangeGrants(List<String> userNames, List<Grant> grants, boolean isRevoke) implements UserChange {}
+
+    /** Sets a default of a user's sessions. A null {@code value} removes it, and a null {@code parameterName} all of them. */
+    record SetUserDefault(
+            String userName,
+            @Nullable String parameterName,
+            @Nullable String value) implements UserChange {}
 
     /** Also identifies the owner of a {@link Batch} that it is part of, whose own locks then do not conflict with the batch. */
     record LockTables(TableLock lock) implements CatalogChange {}

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,17 +58,23 @@ final class CatalogEditor {
             case CatalogChange.Rename(int id, String newName) -> rename(id, newName);
             case CatalogChange.Drop(int id) -> drop(id);
             case CatalogChange.CreateUser(String name, String verifier, Privilege privilege) ->
-                users.add(new User(nextId++, name, verifier, privilege));
-            case CatalogChange.AlterUser alter -> {
-                User user = getUser(alter.name());
-                users.set(
-                        users.indexOf(user),
-                        new User(
+                users.add(new User(nextId++, name, verifier, privilege, List.of(), Map.of()));
+            case CatalogChange.AlterUser alter ->
+                updateUser(
+                        alter.name(),
+                        user -> new User(
                                 user.id(),
                                 user.name(),
                                 Objects.requireNonNullElse(alter.scramVerifier(), user.scramVerifier()),
-                                Objects.requireNonNullElse(alter.privilege(), user.privilege())));
-            }
+                                Objects.requireNonNullElse(alter.privilege(), user.privilege()),
+                                user.grants(),
+                                user.settings()));
+            case CatalogChange.ChangeGrants grants ->
+                grants.userNames().forEach(name -> updateUser(name, user -> changeGrants(user, grants)));
+            case CatalogChange.SetUserDefault set ->
+                updateUser(
+                        set.userName(),
+                        user -> user.withSettings(changeSetting(user.settings(), set.parameterName(), set.value())));
             case CatalogChange.DropUser(String name) -> users.remove(getUser(name));
             case CatalogChange.LockTables(TableLock lock) -> tableLocks.add(lock);
             case CatalogChange.UnlockTables(UUID ownerId) ->
@@ -148,10 +155,14 @@ final class CatalogEditor {
                 .flatMap(Collection::stream)
                 .forEach(this::put);
         // Existing users keep their ids, which identify their sessions, even if a saved relation has the same id.
+        // Their grants name dropped relations, whose ids may now be those of saved ones.
+        users.replaceAll(user -> user.withGrants(List.of()));
         for (User user : saved.users()) {
             if (users.stream().noneMatch(other -> other.name().equals(user.name()))) {
                 apply(new CatalogChange.CreateUser(user.name(), user.scramVerifier(), user.privilege()));
             }
+            updateUser(
+                    user.name(), restored -> restored.withGrants(user.grants()).withSettings(user.settings()));
         }
     }
 
@@ -246,6 +257,31 @@ final class CatalogEditor {
         int id = requestedId == CatalogObject.UNASSIGNED_ID ? nextId : requestedId;
         nextId = Math.max(nextId, id + 1);
         return id;
+    }
+
+    private User changeGrants(User user, CatalogChange.ChangeGrants change) {
+        Set<Grant> grants = new TreeSet<>(user.grants());
+        if (tableLocks.isEmpty()) {
+            // No rollback can restore these relations.
+            grants.removeIf(grant -> find(grant.relationId()) == null);
+        }
+        change.grants().forEach(change.isRevoke() ? grants::remove : grants::add);
+        return user.withGrants(grants);
+    }
+
+    private static Map<String, String> changeSetting(
+            Map<String, String> settings, @Nullable String name, @Nullable String value) {
+        Map<String, String> result = new TreeMap<>();
+        if (name != null) {
+            result.putAll(settings);
+            result.compute(name, (_, _) -> value);
+        }
+        return result;
+    }
+
+    private void updateUser(String name, UnaryOperator<User> update) {
+        User user = getUser(name);
+        users.set(users.indexOf(user), update.apply(user));
     }
 
     private User getUser(String name) {

@@ -1,7 +1,8 @@
 package io.lockstep.sql.catalog;
 
-/** What a user may do. Each privilege includes the earlier ones. */
+/** What a user may do in the whole database, besides its {@link Grant}s. Each privilege includes the earlier ones. */
 public enum Privilege {
+    NONE,
     READ,
     WRITE,
     ADMIN;

@@ -40,9 +40,9 @@ final class SessionFunctions {
             col_description(oid, int4): text
             to_regclass(text): regclass
             to_regtype(text): regtype
-            has_table_privilege has_schema_privilege has_database_privilege(text, text): bool
-            has_table_privilege has_schema_privilege has_database_privilege(oid, text): bool
-            has_table_privilege has_schema_privilege has_database_privilege(name, text, text): bool
+            has_table_privilege has_sequence_privilege has_schema_privilege has_database_privilege(text, text): bool
+            has_table_privilege has_sequence_privilege has_schema_privilege has_database_privilege(oid, text): bool
+            has_table_privilege has_sequence_privilege has_schema_privilege has_database_privilege(name, text, text): bool
             """;
 
     private static final String WITH_SIDE_EFFECTS = """
@@ -57,6 +57,9 @@ final class SessionFunctions {
             pg_try_advisory_lock pg_try_advisory_xact_lock pg_advisory_unlock(int4, int4): bool
             pg_advisory_unlock_all(): void
             pg_sleep(float8): void
+            pg_cancel_backend pg_terminate_backend(int4): bool
+            pg_blocking_pids(int4): int4[]
+            pg_stat_statements_reset(): void
             lockstep.verify(regclass): jsonb
             """;
 

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the statements for transactions, settings, prepared statements and cursors. */
 final class SessionStatementParser {
@@ -69,6 +71,18 @@ final class SessionStatementParser {
         return new Statement.Utility(
                 "ALTER SYSTEM",
                 name.equals("restore_catalog") ? decodeRestore(value) : new Command.AlterSystem(name, value));
+    }
+
+    /** Parses the SET or RESET clause of a default. {@code change} gets a null value for RESET, and also a null name for RESET ALL. */
+    static Command parseDefault(
+            TokenCursor tokens, BiFunction<@Nullable String, @Nullable String, CatalogChange> change) {
+        return switch (new SessionStatementParser(tokens)
+                .parseCommand(tokens.readToken().text())) {
+            case SessionCommand.SetSetting set
+            when !set.isLocal() -> new Command.Ddl(change.apply(set.name(), set.value()), List.of(), List.of());
+            case SessionCommand.ResetAll _ -> new Command.Ddl(change.apply(null, null), List.of(), List.of());
+            default -> throw tokens.createSyntaxError();
+        };
     }
 
     /** Decodes the catalog that {@code lockstep restore} sends. */

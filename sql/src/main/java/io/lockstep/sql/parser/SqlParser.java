@@ -53,7 +53,7 @@ public final class SqlParser {
                         ? UserStatementParser.parse(tokens)
                         : DdlParser.parse(tokens);
             case "truncate", "refresh" -> DdlParser.parse(tokens);
-            case "grant", "revoke" -> UserStatementParser.parse(tokens);
+            case "grant", "revoke" -> GrantParser.parse(tokens);
             case "copy" -> CopyParser.parse(tokens);
             case "explain" -> parseExplain(tokens);
             case "declare" -> parseDeclare(tokens);
@@ -69,19 +69,25 @@ public final class SqlParser {
     private static Statement parseExplain(TokenCursor tokens) {
         tokens.expect("explain");
         // The plan is always printed as verbose text without costs.
-        if (tokens.isAt("(") && !tokens.isAtSubquery()) {
-            tokens.readParenthesizedList(option -> {
-                if (!option.accept("verbose") && !option.accept("costs", "off") && !option.accept("format", "text")) {
-                    throw option.createUnsupportedWordError("EXPLAIN option");
-                }
-                return option;
-            });
-        }
+        boolean executes = (tokens.isAt("(") && !tokens.isAtSubquery())
+                ? tokens.readParenthesizedList(SqlParser::parseExplainOption).contains(true)
+                : tokens.acceptAny("analyze", "analyse");
         tokens.accept("verbose");
-        if (tokens.isAt("analyze") || tokens.isAt("analyse") || tokens.isAt("create") || tokens.isAt("execute")) {
+        if (tokens.isAt("create") || tokens.isAt("execute")) {
             throw tokens.createUnsupportedWordError("EXPLAIN");
         }
-        return new Statement.Explain(DmlConverter.parse(tokens));
+        return new Statement.Explain(DmlConverter.parse(tokens), executes);
+    }
+
+    /** Returns whether the option turns ANALYZE on. */
+    private static boolean parseExplainOption(TokenCursor option) {
+        if (option.acceptAny("analyze", "analyse")) {
+            return option.acceptAny("true", "on") || !option.acceptAny("false", "off");
+        }
+        if (!option.accept("verbose") && !option.accept("costs", "off") && !option.accept("format", "text")) {
+            throw option.createUnsupportedWordError("EXPLAIN option");
+        }
+        return false;
     }
 
     private static Statement parseDeclare(TokenCursor tokens) {

@@ -2,6 +2,7 @@ package io.lockstep.sql.parser;
 
 import com.google.common.primitives.Longs;
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.syntax.NestingLimit;
 import io.lockstep.sql.syntax.RelationName;
 import java.util.ArrayList;
@@ -129,6 +130,14 @@ final class TokenCursor {
             throw createUnsupportedError("a database-qualified name");
         }
         return name;
+    }
+
+    /** Reads the name of the only database. */
+    void readDatabaseName() {
+        String name = readName();
+        if (!name.equals("lockstep")) {
+            throw new SqlException(SqlState.INVALID_CATALOG_NAME, "database \"" + name + "\" does not exist");
+        }
     }
 
     /** Reads {@code (name, ...)} if it comes next. */

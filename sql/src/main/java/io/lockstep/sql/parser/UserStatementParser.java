@@ -1,13 +1,13 @@
 package io.lockstep.sql.parser;
 
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.syntax.DdlSyntax;
 import io.lockstep.sql.syntax.Statement;
-import java.util.Locale;
 
-/** Parses the statements that manage users and their privilege. */
+/** Parses the statements that create, alter and drop users. */
 final class UserStatementParser {
     private static final String PRIVILEGE_HINT =
             "GRANT READ, WRITE or ADMIN TO a user sets the user's one privilege for the whole database.";
@@ -16,12 +16,7 @@ final class UserStatementParser {
 
     static Statement parse(TokenCursor tokens) {
         String verb = tokens.readToken().text();
-        if (verb.equals("revoke")) {
-            throw SqlException.unsupported("REVOKE").withHint(PRIVILEGE_HINT);
-        }
-        if (verb.equals("grant")) {
-            return parseGrant(tokens);
-        }
+
         boolean isRole = tokens.readToken().is("role");
         if (verb.equals("drop")) {
             boolean ifExists = tokens.accept("if", "exists");
@@ -32,8 +27,17 @@ final class UserStatementParser {
 
     private static Statement parseDefinition(TokenCursor tokens, boolean isNew, boolean isRole) {
         String name = tokens.readName();
+        if (!isNew && tokens.accept("in", "database")) {
+            tokens.readDatabaseName();
+        }
+        if (!isNew && (tokens.isAt("set") || tokens.isAt("reset"))) {
+            return new Statement.Utility(
+                    "ALTER ROLE",
+                    SessionStatementParser.parseDefault(
+                            tokens, (parameter, value) -> new CatalogChange.SetUserDefault(name, parameter, value)));
+        }
         String password = null;
-        Privilege privilege = isNew ? Privilege.READ : null;
+        Privilege privilege = isNew ? Privilege.NONE : null;
         boolean canLogIn = !isNew || !isRole;
         tokens.accept("with");
         while (!tokens.isAtEnd()) {
@@ -52,15 +56,5 @@ final class UserStatementParser {
         }
         return new Statement.Utility(
                 isNew ? "CREATE ROLE" : "ALTER ROLE", new Command.DefineUser(name, isNew, password, privilege));
-    }
-
-    private static Statement parseGrant(TokenCursor tokens) {
-        for (Privilege privilege : Privilege.values()) {
-            if (tokens.accept(privilege.name().toLowerCase(Locale.ROOT), "to")) {
-                return new Statement.Utility(
-                        "GRANT ROLE", new Command.DefineUser(tokens.readName(), false, null, privilege));
-            }
-        }
-        throw tokens.createUnsupportedWordError("GRANT").withHint(PRIVILEGE_HINT);
     }
 }

@@ -73,7 +73,8 @@ public sealed interface Command
     /** {@code COPY (SUBSCRIBE relation [AFTER cut]) TO STDOUT}. */
     record Subscribe(int relationId, @Nullable Long afterCut, CopyOptions options) implements Command {}
 
-    record Explain(BoundStatement statement) implements Command {}
+    /** EXPLAIN or, if it {@code executes} the statement, EXPLAIN ANALYZE. */
+    record Explain(BoundStatement statement, boolean executes) implements Command {}
 
     record DeclareCursor(String name, boolean isHoldable, BoundStatement query) implements Command {}
 

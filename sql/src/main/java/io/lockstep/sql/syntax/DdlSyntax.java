@@ -1,5 +1,7 @@
 package io.lockstep.sql.syntax;
 
+import io.lockstep.sql.catalog.Grant;
+import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.RelationKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,4 +38,24 @@ public sealed interface DdlSyntax {
     record RefreshView(RelationName name) implements DdlSyntax {}
 
     record DropUser(String name, boolean ifExists) implements DdlSyntax {}
+
+    /**
+     * GRANT or REVOKE on relations.
+     *
+     * @param operations empty for ALL PRIVILEGES
+     * @param schemas those of ALL TABLES IN SCHEMA, or of ALL SEQUENCES IN SCHEMA if {@code isOnSequences}
+     */
+    record ChangeGrants(
+            boolean isRevoke,
+            List<Grant.Operation> operations,
+            boolean isOnSequences,
+            List<RelationName> relations,
+            List<String> schemas,
+            List<String> userNames)
+            implements DdlSyntax {}
+
+    /** GRANT of what every user has: USAGE on {@code schemas}, or CONNECT on the database. */
+    record GrantUsage(List<String> schemas, List<String> userNames) implements DdlSyntax {}
+
+    record RevokePrivilege(Privilege privilege, String userName) implements DdlSyntax {}
 }

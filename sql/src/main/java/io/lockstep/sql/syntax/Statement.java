@@ -92,7 +92,7 @@ public sealed interface Statement {
         }
     }
 
-    record Explain(Statement statement) implements Statement {
+    record Explain(Statement statement, boolean executes) implements Statement {
         @Override
         public String tag() {
             return "EXPLAIN";

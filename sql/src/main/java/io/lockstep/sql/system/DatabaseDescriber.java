@@ -11,7 +11,9 @@ import io.lockstep.sql.function.CastRules;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Describes the database, its schemas and users, and the built-in types. */
 final class DatabaseDescriber {
@@ -26,13 +28,12 @@ final class DatabaseDescriber {
     /** Drivers recognize an array type by this input function. */
     static final long ARRAY_INPUT_OID = 750;
 
-    private static final int DATABASE_OID = 5;
     private static final int DEFAULT_COLLATION_OID = 100;
 
     private DatabaseDescriber() {}
 
     static void describe(Catalog catalog, SystemRows rows) {
-        rows.addRow("pg_database").set("oid", DATABASE_OID).set("datname", "lockstep");
+        rows.addRow("pg_database").set("oid", SystemCatalog.DATABASE_OID).set("datname", "lockstep");
         rows.addRow("pg_am").set("oid", HEAP_METHOD_OID).set("amname", "heap").set("amtype", "t");
         rows.addRow("pg_am").set("oid", BTREE_METHOD_OID).set("amname", "btree").set("amtype", "i");
         rows.addRow("pg_collation").set("oid", DEFAULT_COLLATION_OID).set("collname", "default");
@@ -50,8 +51,13 @@ final class DatabaseDescriber {
                     .set("oid", oid)
                     .set("rolname", name)
                     .set("rolsuper", isAdministrator)
-                    .set("rolcreaterole", isAdministrator);
-            rows.addRow("pg_user").set("usesysid", oid).set("usename", name).set("usesuper", isAdministrator);
+                    .set("rolcreaterole", isAdministrator)
+                    .set("rolconfig", formatSettings(catalog.getUser(name).settings()));
+            rows.addRow("pg_user")
+                    .set("usesysid", oid)
+                    .set("usename", name)
+                    .set("usesuper", isAdministrator)
+                    .set("useconfig", formatSettings(catalog.getUser(name).settings()));
         });
         for (TypeKind kind : TypeKind.values()) {
             addType(rows, SqlType.of(kind))
@@ -63,6 +69,14 @@ final class DatabaseDescriber {
                         .set("typinput", ARRAY_INPUT_OID);
             }
         }
+    }
+
+    private static @Nullable List<String> formatSettings(Map<String, String> settings) {
+        return settings.isEmpty()
+                ? null
+                : settings.entrySet().stream()
+                        .map(entry -> entry.getKey() + "=" + entry.getValue())
+                        .toList();
     }
 
     static Map<Long, String> getRoleNames(Catalog catalog) {

@@ -1,20 +1,26 @@
 package io.lockstep.sql.system;
 
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.analyzer.ViewText;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.ForeignKey;
+import io.lockstep.sql.catalog.Grant;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
+import io.lockstep.sql.catalog.User;
 import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Describes tables, views, indexes and sequences, and their columns. */
@@ -186,11 +192,38 @@ final class RelationDescriber {
         return ordinals.stream().map(ordinal -> ordinal + 1L).toList();
     }
 
+    /** Returns PostgreSQL's {@code aclitem}s, the owner's first, or null if the relation has no grants. */
+    private @Nullable List<String> formatAccessList(CatalogObject relation) {
+        Map<String, String> lettersByUser = new LinkedHashMap<>();
+        for (User user : catalog.users()) {
+            for (Grant.Operation operation : List.of(
+                    Grant.Operation.INSERT,
+                    Grant.Operation.SELECT,
+                    Grant.Operation.UPDATE,
+                    Grant.Operation.DELETE,
+                    Grant.Operation.USAGE)) {
+                if (!user.name().equals(owner) && user.hasGrant(new Grant(relation.id(), operation))) {
+                    lettersByUser.merge(user.name(), String.valueOf(operation.getLetter()), String::concat);
+                }
+            }
+        }
+        if (lettersByUser.isEmpty() || owner == null) {
+            return null;
+        }
+        return Stream.concat(
+                        Stream.of(Map.entry(owner, relation instanceof Sequence ? "rwU" : "arwdDxt")),
+                        lettersByUser.entrySet().stream())
+                .map(entry ->
+                        Identifiers.quote(entry.getKey()) + "=" + entry.getValue() + "/" + Identifiers.quote(owner))
+                .toList();
+    }
+
     private SystemRows.Row addClass(CatalogObject relation, String kind) {
         return rows.addRow("pg_class")
                 .set("oid", relation.id())
                 .set("relname", relation.name())
                 .set("relkind", kind)
+                .setLazily("relacl", () -> formatAccessList(relation))
                 .set("relhasindex", indexedIds.contains(relation.id()));
     }
 

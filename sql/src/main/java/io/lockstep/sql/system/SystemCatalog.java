@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.HashBiMap;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.plan.ResultColumn;
 import java.util.List;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the system relations and catalog functions of one catalog version. */
 public final class SystemCatalog {
+    public static final int DATABASE_OID = 5;
+
     /** All sessions share the rows of a catalog version, which may take megabytes. */
     private static final LoadingCache<Catalog, Map<String, List<Object[]>>> ROWS_BY_RELATION_NAME =
             CacheBuilder.newBuilder()
@@ -53,6 +56,12 @@ public final class SystemCatalog {
         new RelationDescriber(catalog, rows).describe();
         ConstraintDescription.listAll(catalog).forEach(constraint -> constraint.describe(catalog, rows));
         return rows.getRows();
+    }
+
+    public static @Nullable Long findRoleOid(Catalog catalog, String userName) {
+        return HashBiMap.create(DatabaseDescriber.getRoleNames(catalog))
+                .inverse()
+                .get(userName);
     }
 
     public static boolean hasFunction(String name) {

@@ -40,7 +40,7 @@ final class SystemRows {
         }
 
         /** Calls {@code value} only if the row is not discarded. */
-        Row setLazily(String column, Supplier<Object> value) {
+        Row setLazily(String column, Supplier<@Nullable Object> value) {
             return values == null ? this : set(column, value.get());
         }
 

@@ -62,7 +62,7 @@ final class AnalyzerTest {
             DELETE FROM p WHERE id = 1 | across shard keys
             TRUNCATE p CASCADE | across shard keys
             MERGE INTO p USING o ON true WHEN MATCHED THEN DELETE | MERGE
-            EXPLAIN ANALYZE SELECT 1 | ANALYZE
+            EXPLAIN (BUFFERS) SELECT 1 | BUFFERS
             COPY p FROM 'file.csv' | file
             COPY p FROM STDIN (FREEZE) | FREEZE
             SELECT name::jsonb FROM p GROUP BY 1 | jsonb in GROUP BY

@@ -142,7 +142,7 @@ class StatementIT extends TwoSessionFixture {
 
     @Test
     void privilegesApplyToOpenSessions() throws Exception {
-        first.execute("CREATE USER ann PASSWORD 'right'");
+        first.execute("CREATE USER ann PASSWORD 'right'", "GRANT read TO ann");
         assertThatThrownBy(() -> connectAs("ann", "wrong")).hasMessageContaining("password authentication failed");
         assertThatThrownBy(() -> connectAs("bob", "right")).hasMessageContaining("password authentication failed");
         try (SqlSession ann = connectAs("ann", "right")) {
@@ -163,7 +163,7 @@ class StatementIT extends TwoSessionFixture {
 
     @Test
     void repeatableReadOfAReadOnlyUserBlocksNoWriter() throws Exception {
-        first.execute("CREATE USER analyst PASSWORD 'right'", "SET lock_timeout = '20s'");
+        first.execute("CREATE USER analyst PASSWORD 'right'", "GRANT read TO analyst", "SET lock_timeout = '20s'");
         String query = bind("SELECT balance FROM accounts WHERE id = @");
         try (SqlSession analyst = connectAs("analyst", "right")) {
             analyst.execute("BEGIN ISOLATION LEVEL REPEATABLE READ", query);

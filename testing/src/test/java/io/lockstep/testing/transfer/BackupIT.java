@@ -85,7 +85,8 @@ class BackupIT {
                 "INSERT INTO public.pg_type VALUES (7)",
                 "CREATE SEQUENCE pg_class",
                 "SELECT nextval('public.pg_class')",
-                "CREATE USER reader PASSWORD 'example-password'");
+                "CREATE USER reader PASSWORD 'example-password'",
+                "GRANT read TO reader");
     }
 
     /** Inserts rows that each reference the one before, so that every cut holds a gapless prefix. */

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
@@ -15,6 +17,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -76,6 +79,14 @@ public final class ClientChannel extends ChannelInboundHandlerAdapter implements
     @Override
     public boolean isLoopback() {
         return Sockets.isLoopback(channel);
+    }
+
+    @Override
+    public @Nullable String findClientAddress() {
+        return channel.remoteAddress() instanceof InetSocketAddress remote
+                ? HostAndPort.fromParts(InetAddresses.toAddrString(remote.getAddress()), remote.getPort())
+                        .toString()
+                : null;
     }
 
     @Override

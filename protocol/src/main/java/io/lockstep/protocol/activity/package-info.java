@@ -1,0 +1,2 @@
+/** What gateways tell each other about their sessions and statements. */
+package io.lockstep.protocol.activity;
