@@ -11,7 +11,8 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Consensus: our own Raft core and one shared log](design/consensus.md): its pacer is **superseded** by [write rounds](design/write-rounds.md)
 - [Restarting from an old or empty disk](design/restart-rule.md)
 - [The runtime: lanes, the record codec and peer authentication](design/runtime.md): its codec is **superseded** by [formats](design/formats.md)
-- [Formats that allow rolling upgrades](design/formats.md)
+- [Formats that allow rolling upgrades](design/formats.md): its feature gates are **superseded** by [the full stop](design/full-stop-upgrade.md)
+- [An upgrade with a full stop](design/full-stop-upgrade.md)
 - [Entry batches: from a proposal to the projector](design/entry-batches.md)
 - [Replication rounds, shard lanes and the cost of a write](design/write-rounds.md)
 - [Planned stops](design/graceful-shutdown.md)

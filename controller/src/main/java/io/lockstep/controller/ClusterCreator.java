@@ -52,15 +52,12 @@ final class ClusterCreator {
         GroupPlacement controller = GroupPlacement.create(GroupPlacement.CONTROLLER_GROUP_ID, bootstrap.seedIds())
                 .withPreferredLeader(GroupPlacement.NO_LEADER)
                 .withLeader(endpoint.address().nodeId());
-        int featureVersion = nodes.values().stream()
-                .mapToInt(node -> node.descriptor().featureVersions().max())
-                .min()
-                .orElseThrow();
+
         return new ClusterMetadata(
                 endpoint.loop().random().nextLong(1, Long.MAX_VALUE),
                 1,
                 settings,
-                bootstrap.catalog().withFeatureVersion(featureVersion),
+                bootstrap.catalog(),
                 nodes,
                 controller,
                 GroupPlanner.placeNewShards(nodes.values(), settings),

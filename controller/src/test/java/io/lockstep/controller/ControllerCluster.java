@@ -104,7 +104,7 @@ final class ControllerCluster {
     long maxAppliedCut = Long.MAX_VALUE;
 
     /** What the nodes that start from now on support. */
-    VersionRange featureVersions;
+    VersionRange featureVersions = FeatureVersion.SUPPORTED;
 
     private final ClusterBootstrap bootstrap;
     private final IntFunction<List<Role>> rolesByNodeId;
@@ -116,20 +116,7 @@ final class ControllerCluster {
     }
 
     ControllerCluster(long seed, int nodeCount, ClusterSettings settings, IntFunction<List<Role>> rolesByNodeId) {
-        this(seed, nodeCount, settings, rolesByNodeId, FeatureVersion.SUPPORTED);
-    }
 
-    ControllerCluster(long seed, int nodeCount, VersionRange featureVersions) {
-        this(seed, nodeCount, SETTINGS, _ -> ALL_ROLES, featureVersions);
-    }
-
-    private ControllerCluster(
-            long seed,
-            int nodeCount,
-            ClusterSettings settings,
-            IntFunction<List<Role>> rolesByNodeId,
-            VersionRange featureVersions) {
-        this.featureVersions = featureVersions;
         this.simulation = new Simulation(seed);
         this.bootstrap =
                 new ClusterBootstrap(List.of(0, 1, 2), nodeCount, settings, Catalog.EMPTY, false, List.of(), List.of());

@@ -1,6 +1,5 @@
 package io.lockstep.controller;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -10,22 +9,18 @@ import com.google.common.collect.Iterables;
 import io.lockstep.controller.ControllerCluster.Result;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ControllerClient;
-import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.Dataflow.State;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CatalogChange;
-import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.View;
-import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -94,33 +89,6 @@ class SchemaChangeTest {
                 .filteredOn(dataflow -> dataflow.activeFromCut() == swapCut)
                 .extracting(dataflow -> dataflow.definition().relationName())
                 .containsExactly("renamed", "outer");
-    }
-
-    @Test
-    void crashRevertsOnlyAnUnconfirmedConstraint() {
-        UUID confirmedId = addTentativeCheck("confirmed");
-        cluster.awaitValue(startCommand(new UUID(1, 1), new ControllerCommand.ConfirmChange(confirmedId)));
-        addTentativeCheck("unconfirmed");
-        cluster.runUntil(() -> getCurrentTable().checks().size() == 2);
-
-        cluster.crashNode(3);
-        cluster.startNode(3);
-        cluster.awaitStable();
-
-        cluster.runUntil(() -> getCurrentTable().checks().size() == 1);
-        assertThat(getCurrentTable().checks().getFirst().name()).isEqualTo("confirmed");
-    }
-
-    @Test
-    void revertKeepsAConcurrentAlteration() {
-        UUID changeId = addTentativeCheck("reverted");
-        cluster.awaitValue(cluster.startChange(defineCheck("concurrent")));
-
-        Result<Long> revert = startCommand(new UUID(1, 1), new ControllerCommand.RevertChange(changeId));
-
-        assertThat(cluster.awaitError(revert).sqlState()).isEqualTo(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
-        cluster.runUntil(() -> getCurrentTable().checks().size() == 1);
-        assertThat(getCurrentTable().checks().getFirst().name()).isEqualTo("concurrent");
     }
 
     @Test
@@ -250,37 +218,6 @@ class SchemaChangeTest {
 
     private Dataflow getOnlyDataflow(State state) {
         return Iterables.getOnlyElement(cluster.listDataflows(state));
-    }
-
-    private Result<Long> startCommand(UUID requestId, ControllerCommand command) {
-        return cluster.startCall(
-                3, client -> client.startBuild(requestId, command).effectiveCut());
-    }
-
-    private UUID addTentativeCheck(String name) {
-        UUID changeId = UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
-        CatalogChange change = defineCheck(name);
-        cluster.awaitValue(startCommand(changeId, new ControllerCommand.ChangeCatalogTentatively(change, null, null)));
-        return changeId;
-    }
-
-    private CatalogChange defineCheck(String name) {
-        Table current = getCurrentTable();
-        List<CheckConstraint> checks = new ArrayList<>(current.checks());
-        checks.add(new CheckConstraint(name, Expressions.TRUE, null));
-        return new CatalogChange.AlterTable(
-                new Table(
-                        current.id(),
-                        current.storageId(),
-                        current.revision(),
-                        current.name(),
-                        current.columns(),
-                        current.primaryKeyName(),
-                        current.primaryKey(),
-                        checks,
-                        List.of(),
-                        List.of()),
-                List.of());
     }
 
     private Table getCurrentTable() {

@@ -59,11 +59,6 @@ public record ScramVerifier(int iterationCount, byte[] salt, List<Keys> keys) {
                         .toList());
     }
 
-    /** Returns a verifier that PostgreSQL and earlier releases can read. */
-    public ScramVerifier retainLibpqKeys() {
-        return new ScramVerifier(iterationCount, salt, List.of(keys.getFirst()));
-    }
-
     private static Keys deriveKeys(String password, byte[] salt) {
         byte[] saltedPassword = computeSaltedPassword(password, salt);
         return new Keys(

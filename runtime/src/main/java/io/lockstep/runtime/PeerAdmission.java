@@ -33,10 +33,7 @@ public final class PeerAdmission {
     public record Introduction(
             long clusterId,
             @Nullable Registration sender,
-            @Nullable Registration receiver) {
-        /** Stands for a peer whose release sends no introduction. */
-        public static final Introduction NONE = new Introduction(NO_CLUSTER, null, null);
-    }
+            @Nullable Registration receiver) {}
 
     private final int nodeId;
     private final Map<Integer, Registration> registrations = new HashMap<>();

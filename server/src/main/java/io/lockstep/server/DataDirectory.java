@@ -26,7 +26,10 @@ import org.slf4j.LoggerFactory;
  */
 final class DataDirectory implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
-    private static final int FORMAT_VERSION = 1;
+
+    /** Opening a directory raises its version to this one, so that no earlier release misreads what this one writes. */
+    private static final int FORMAT_VERSION = 2;
+
     private static final String RECORD_DIRECTORY = "cluster";
     private static final String RECORD_NAME = "owner";
     private static final Pattern IDENTITY =
@@ -98,18 +101,20 @@ final class DataDirectory implements Closeable {
         String identity = new String(Channels.newInputStream(identityFile).readAllBytes(), UTF_8).trim();
         Owner recorded = RecordFiles.read(disk, RECORD_DIRECTORY, RECORD_NAME, Owner.class);
         Owner stored = recorded != null ? recorded : identity.isEmpty() ? claimant : parseIdentity(identity);
-        if (stored.formatVersion() != claimant.formatVersion() || stored.nodeId() != claimant.nodeId()) {
+        if (stored.formatVersion() > claimant.formatVersion() || stored.nodeId() != claimant.nodeId()) {
             throw new IOException("data directory %s belongs to %s, but this is format %d, node %d"
                     .formatted(directory, stored.formatIdentity(), claimant.formatVersion(), claimant.nodeId()));
         }
-        if (recorded == null) {
-            RecordFiles.write(disk, RECORD_DIRECTORY + "/" + RECORD_NAME, Owner.class, stored);
+        Owner current = new Owner(claimant.formatVersion(), stored.nodeId(), stored.shardLaneCount());
+
+        if (!current.equals(recorded)) {
+            RecordFiles.write(disk, RECORD_DIRECTORY + "/" + RECORD_NAME, Owner.class, current);
         }
-        if (!identity.equals(stored.formatIdentity())) {
-            identityFile.truncate(0).write(UTF_8.encode(stored.formatIdentity()), 0);
+        if (!identity.equals(current.formatIdentity())) {
+            identityFile.truncate(0).write(UTF_8.encode(current.formatIdentity()), 0);
             identityFile.force(true);
         }
-        return stored;
+        return current;
     }
 
     private Owner parseIdentity(String identity) throws IOException {

@@ -8,7 +8,6 @@ import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.work.LongTask;
 import io.lockstep.runtime.work.TaskOwner;
-import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.List;
 
 /** Tells a group's other replicas which request is blocking an event loop, so that its resend does not block the next leader. */
@@ -34,9 +33,7 @@ final class LongTaskExchange {
 
     private void sendTask(Endpoint endpoint, LongTask task) {
         ClusterMetadata metadata = cluster.metadata();
-        if (metadata.catalog().featureVersion() < FeatureVersion.LONG_TASK_REPORTS) {
-            return;
-        }
+
         List<Integer> replicaIds = switch (task.owner()) {
             case TaskOwner.ShardRequest request ->
                 metadata.shards().get(request.shardId()).hostNodeIds();

@@ -54,11 +54,26 @@ class DataDirectoryTest {
     }
 
     @Test
+    void openingRaisesTheFormatSoThatEarlierReleasesRefuseIt() throws IOException {
+        Files.writeString(directory.resolve("identity"), "format 1, node 3, 2 shard lanes");
+
+        assertThat(openWithLaneCount(6)).isEqualTo(2);
+        assertThat(directory.resolve("identity")).hasContent("format 2, node 3, 2 shard lanes");
+    }
+
+    @Test
+    void refusesALaterFormat() throws IOException {
+        Files.writeString(directory.resolve("identity"), "format 3, node 3");
+
+        assertThatThrownBy(() -> openWithLaneCount(1)).hasMessageContaining("belongs to format 3, node 3");
+    }
+
+    @Test
     void refusesAnotherNode() throws IOException {
         openWithLaneCount(2);
 
         assertThatThrownBy(() -> new DataDirectory(directory, 4, 2))
-                .hasMessageContaining("belongs to format 1, node 3");
+                .hasMessageContaining("belongs to format 2, node 3");
     }
 
     private int openWithLaneCount(int newShardLaneCount) throws IOException {

@@ -14,7 +14,6 @@ import io.lockstep.runtime.codec.Codec;
 import io.lockstep.runtime.system.DurableFiles;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.Table;
 import java.io.ByteArrayOutputStream;
@@ -80,13 +79,14 @@ public final class BackupCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         try (Database database = Database.connect(source.parseUrl(), 0)) {
-            boolean isPacked = database.supportsPackedCopy();
+
             Snapshot snapshot = beginSnapshot(database);
             Catalog catalog = snapshot.catalog();
+            Database.checkFeatureVersion(catalog);
             checkArgument(!catalog.users().isEmpty(), "a backup needs the admin privilege");
             createPrivateDirectory();
-            boolean keepsStoredSpaces = isPacked && catalog.featureVersion() >= FeatureVersion.UNPADDED_BACKUPS;
-            List<DataFile> dataFiles = copyTables(database, catalog, isPacked, keepsStoredSpaces);
+
+            List<DataFile> dataFiles = copyTables(database, catalog);
             Map<String, Long> sequenceValues =
                     snapshot.selectFurthestValues(fetchSequenceState(database).values());
             database.execute("COMMIT");
@@ -98,14 +98,10 @@ public final class BackupCommand implements Callable<Integer> {
                             .toList())) {
                 throw new IOException("a table was altered, truncated or dropped during the backup; run it again");
             }
-            // The cluster's own release cannot decode what a newer one encodes.
+
             StoredFile catalogFile = StoredFile.write(directory, "catalog.bin", snapshot.encodedCatalog());
             Manifest manifest = new Manifest(
-                    keepsStoredSpaces ? Manifest.FORMAT_VERSION : Manifest.PADDED_FORMAT_VERSION,
-                    Instant.now().toString(),
-                    catalogFile,
-                    dataFiles,
-                    sequenceValues);
+                    Manifest.FORMAT_VERSION, Instant.now().toString(), catalogFile, dataFiles, sequenceValues);
             manifest.write(directory);
             System.out.println("Saved " + manifest.countRows() + " rows of "
                     + catalog.tables().size() + " tables in " + directory + ".");
@@ -125,9 +121,7 @@ public final class BackupCommand implements Callable<Integer> {
                 SequenceState afterCut = fetchSequenceState(database);
                 Snapshot snapshot =
                         new Snapshot(Codec.of(Catalog.class).decode(encodedCatalog), encodedCatalog, afterCut.values());
-                // Nodes of earlier releases count no resets, so only a value that went back reveals one there.
-                if (afterCut.resetCount() != beforeCut.resetCount()
-                        || !snapshot.selectFurthestValues(beforeCut.values()).equals(afterCut.values())) {
+                if (afterCut.resetCount() != beforeCut.resetCount()) {
                     throw new SQLException(
                             "a sequence was reset at the start of the backup", SqlState.SERIALIZATION_FAILURE);
                 }
@@ -155,8 +149,7 @@ public final class BackupCommand implements Callable<Integer> {
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
     }
 
-    private List<DataFile> copyTables(Database database, Catalog catalog, boolean isPacked, boolean keepsStoredSpaces)
-            throws IOException, SQLException {
+    private List<DataFile> copyTables(Database database, Catalog catalog) throws IOException, SQLException {
         List<DataFile> dataFiles = new ArrayList<>();
 
         try (RowProgress progress = new RowProgress("Saving", RowProgress.UNKNOWN_TOTAL)) {
@@ -165,11 +158,10 @@ public final class BackupCommand implements Callable<Integer> {
                     continue;
                 }
                 CopyOut copy = database.getCopyManager()
-                        .copyOut("COPY " + Database.formatTarget(table, table.getVisibleColumns()) + " TO STDOUT"
-                                + (isPacked ? " (FORMAT packed)" : ""));
-                BiConsumer<byte[], ByteWriter> lineWriter = isPacked
-                        ? new CopyTranscoder(table, keepsStoredSpaces)::writeText
-                        : (line, text) -> text.writeBytes(line);
+                        .copyOut("COPY " + Database.formatTarget(table, table.getVisibleColumns())
+                                + " TO STDOUT (FORMAT packed)");
+                BiConsumer<byte[], ByteWriter> lineWriter =
+                        new CopyTranscoder(table, /* keepsStoredSpaces= */ true)::writeText;
                 while (copy.isActive()) {
                     dataFiles.add(writeDataFile(copy, lineWriter, table, "rows-%06d.gz".formatted(dataFiles.size())));
                     progress.advance(dataFiles.getLast().rowCount());

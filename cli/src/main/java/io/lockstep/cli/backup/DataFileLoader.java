@@ -92,16 +92,12 @@ final class DataFileLoader {
             offset = transcoder.writePacked(text, offset, editor, packed);
             hasWideRow |= packed.size() - rowStart > MAX_CONCURRENT_ROW_BYTES;
         }
-        String sql = "COPY " + Database.formatTarget(table, table.getVisibleColumns()) + " FROM STDIN";
+        String sql = "COPY " + Database.formatTarget(table, table.getVisibleColumns()) + " FROM STDIN (FORMAT packed)";
         Lock lock = hasWideRow ? wideRowLock.writeLock() : wideRowLock.readLock();
         lock.lock();
         try {
-            long rowCount = database.supportsPackedCopy()
-                    ? database.getCopyManager()
-                            .copyIn(
-                                    sql + " (FORMAT packed)",
-                                    new ByteArrayInputStream(packed.array(), 0, packed.size()))
-                    : database.getCopyManager().copyIn(sql, new ByteArrayInputStream(text));
+            long rowCount =
+                    database.getCopyManager().copyIn(sql, new ByteArrayInputStream(packed.array(), 0, packed.size()));
             checkState(rowCount == dataFile.rowCount(), "loaded %s rows from %s", rowCount, dataFile);
             return rowCount;
         } finally {

@@ -12,7 +12,6 @@ import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.analyzer.CatalogRebinder;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Sequence;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,12 +54,8 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         try (Database database = Database.connect(target.parseUrl(), 0)) {
             Catalog existing = database.fetchCatalog();
-            checkArgument(
-                    existing.featureVersion() <= FeatureVersion.LATEST,
-                    "the cluster has feature version %s; use the command of its release",
-                    existing.featureVersion());
-            Catalog catalog =
-                    CatalogRebinder.rebindCatalog(saved, existing.featureVersion(), ViewQueryValidator::validate);
+            Database.checkFeatureVersion(existing);
+            Catalog catalog = CatalogRebinder.rebindCatalog(saved, ViewQueryValidator::validate);
             List<String> relationNames =
                     existing.getRelations().stream().map(CatalogObject::name).toList();
             checkArgument(

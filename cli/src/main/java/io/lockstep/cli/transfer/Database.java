@@ -1,14 +1,13 @@
 package io.lockstep.cli.transfer;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.client.DatabaseUrl;
 import io.lockstep.runtime.codec.Codec;
-import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Table;
-import java.io.IOException;
-import java.io.OutputStream;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -46,17 +45,13 @@ public final class Database implements AutoCloseable {
         return connection.unwrap(PGConnection.class).getCopyAPI();
     }
 
-    /** Returns false for a node of the previous release, as during a rolling upgrade. Call it outside a transaction. */
-    public boolean supportsPackedCopy() throws SQLException, IOException {
-        try {
-            getCopyManager().copyOut("COPY (SELECT 1) TO STDOUT (FORMAT packed)", OutputStream.nullOutputStream());
-            return true;
-        } catch (SQLException e) {
-            if (!SqlState.INVALID_PARAMETER_VALUE.equals(e.getSQLState())) {
-                throw e;
-            }
-            return false;
-        }
+    /** Throws unless this command can read and write the definitions and the rows of a cluster with {@code catalog}. */
+    public static void checkFeatureVersion(Catalog catalog) {
+        checkArgument(
+                catalog.featureVersion() == FeatureVersion.LATEST,
+                "the cluster has feature version %s, but this command has version %s; use the command of the cluster's release",
+                catalog.featureVersion(),
+                FeatureVersion.LATEST);
     }
 
     public void execute(String sql) throws SQLException {

@@ -217,11 +217,10 @@ final class ClusterFeed {
                 new RelayTree(view.metadata()).listParents(endpoint.address().nodeId()));
     }
 
-    /** The lease requests test the direct link, so it is not required without them. */
     private void updateCommitReporting() {
         ClusterMetadata metadata = view.metadata();
-        upstream.setReportsCommits(ServingLease.isRequired(metadata)
-                && metadata.listShardHostIds().contains(endpoint.address().nodeId()));
+        upstream.setReportsCommits(
+                metadata.listShardHostIds().contains(endpoint.address().nodeId()));
     }
 
     private void scheduleHeartbeat(long delayNanos) {

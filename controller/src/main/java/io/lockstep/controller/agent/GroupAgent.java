@@ -96,11 +96,11 @@ final class GroupAgent {
     /** A node whose lease is suspended stops fetching metadata from its peers, so it may never see itself as down. */
     private boolean isExcluded(ClusterMetadata metadata) {
         ClusterNode node = metadata.nodes().get(nodeId);
-        return node == null || !node.isLive() || node.isLeaseSuspended();
+        return node == null || !node.isLive() || node.lease().isSuspended();
     }
 
     private static boolean canLead(@Nullable ClusterNode node) {
-        return node != null && node.isUp() && !node.isLeaseSuspended();
+        return node != null && node.isUp() && !node.lease().isSuspended();
     }
 
     /** A node that is down only to the controller keeps its quorums, but no cut would cover its commits. */

@@ -15,7 +15,6 @@ import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
-import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -65,10 +64,6 @@ public final class ServingLease {
         this.upstream = upstream;
     }
 
-    public static boolean isRequired(ClusterMetadata metadata) {
-        return metadata.catalog().featureVersion() >= FeatureVersion.SERVING_LEASES;
-    }
-
     /** Must follow each advance of the metadata or the cuts. */
     void onFeedAdvanced() {
         boolean isEligible = isEligible();
@@ -113,13 +108,13 @@ public final class ServingLease {
     private boolean isEligible() {
         ClusterMetadata metadata = view.metadata();
         ClusterNode node = metadata.nodes().get(nodeId);
-        return isRequired(metadata) && node != null && node.incarnation() == view.incarnation() && mayVote(nodeId);
+        return node != null && node.incarnation() == view.incarnation() && mayVote(nodeId);
     }
 
     /** The controller stops accounting for the vote of a node once every lease holder knows that it is down or suspended. */
     private boolean mayVote(int voterId) {
         ClusterNode node = view.metadata().nodes().get(voterId);
-        return node != null && node.isLive() && !node.isLeaseSuspended();
+        return node != null && node.isLive() && !node.lease().isSuspended();
     }
 
     private void requestRenewal() {
@@ -149,7 +144,7 @@ public final class ServingLease {
 
     private void applyGrants() {
         if (!isEligible()) {
-            view.setLeaseExpiryNanos(isRequired(view.metadata()) ? expiryNanos : Long.MAX_VALUE);
+            view.setLeaseExpiryNanos(expiryNanos);
             return;
         }
         long cutNumber = view.latestCut().number();

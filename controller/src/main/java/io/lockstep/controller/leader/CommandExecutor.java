@@ -3,7 +3,6 @@ package io.lockstep.controller.leader;
 import io.lockstep.controller.leader.dataflow.BuildCoordinator;
 import io.lockstep.controller.leader.dataflow.DataflowPlacer;
 import io.lockstep.controller.leader.dataflow.DataflowSpec;
-import io.lockstep.controller.leader.dataflow.FeatureUpgrades;
 import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.state.ControllerRecord;
 import io.lockstep.controller.state.ControllerRecord.AdvisoryLock;
@@ -16,7 +15,6 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
-import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -29,23 +27,18 @@ final class CommandExecutor {
     private final BuildCoordinator builds;
     private final DataflowPlacer placer;
     private final SessionResources sessions;
-    private final TentativeChanges tentativeChanges;
-    private final FeatureUpgrades upgrades;
 
     CommandExecutor(
             UncommittedState uncommitted,
             CutChain committedCuts,
             BuildCoordinator builds,
             DataflowPlacer placer,
-            SessionResources sessions,
-            TentativeChanges tentativeChanges) {
+            SessionResources sessions) {
         this.uncommitted = uncommitted;
         this.committedCuts = committedCuts;
         this.builds = builds;
         this.placer = placer;
         this.sessions = sessions;
-        this.tentativeChanges = tentativeChanges;
-        this.upgrades = new FeatureUpgrades(uncommitted, builds);
     }
 
     void execute(int nodeId, UUID requestId, ControllerCommand command) {
@@ -64,16 +57,9 @@ final class CommandExecutor {
                     checkPredictedIds(request.expectedNextId());
                     builds.startChange(requestId, request.change(), request.preconditions());
                 }
-                case ControllerCommand.ChangeCatalogTentatively request -> {
-                    checkPredictedIds(request.expectedNextId());
-                    tentativeChanges.startChange(nodeId, requestId, request);
-                }
-                case ControllerCommand.RevertChange(UUID changeId) ->
-                    tentativeChanges.revertChange(requestId, changeId);
+
                 case ControllerCommand.Rebuild(int relationId) -> builds.startRelationRebuild(requestId, relationId);
-                case ControllerCommand.AlterSystem(String name, String value)
-                when name.equals(FeatureVersion.SETTING_NAME) ->
-                    upgrades.startUpgrade(requestId, SystemAlteration.parseValue(name, value));
+
                 default -> uncommitted.recordOutcome(new Outcome(requestId, computeValue(nodeId, command), null, null));
             }
         } catch (SqlException e) {
@@ -108,7 +94,6 @@ final class CommandExecutor {
 
     private void applyEffect(int nodeId, ControllerCommand command) {
         switch (command) {
-            case ControllerCommand.ConfirmChange(UUID changeId) -> tentativeChanges.confirmChange(changeId);
             case ControllerCommand.Cancel(UUID requestId) -> builds.cancel(requestId);
             case ControllerCommand.AlterSystem(String name, String value) ->
                 SystemAlteration.apply(uncommitted.metadata(), name, value);

@@ -42,7 +42,6 @@ import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.runtime.work.TaskOwner;
 import io.lockstep.runtime.work.TaskTracker;
-import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -74,7 +73,7 @@ public final class ControllerLeader {
     private final GroupTracker groups;
     private final SessionResources sessions;
 
-    private final TentativeChanges tentativeChanges;
+    private final OrphanedTableLocks orphanedLocks;
     private final CommitResolver commitResolver;
     private final DataflowSupervisor supervisor;
     private final RetentionPolicy retention;
@@ -123,8 +122,8 @@ public final class ControllerLeader {
         supervisor = new DataflowSupervisor(uncommitted, builds, placer, health);
         retention = new RetentionPolicy(uncommitted, committed.cuts(), nodes);
         commitResolver = new CommitResolver(uncommitted, builds, shards);
-        tentativeChanges = new TentativeChanges(uncommitted, builds, sessions);
-        commands = new CommandExecutor(uncommitted, committed.cuts(), builds, placer, sessions, tentativeChanges);
+        orphanedLocks = new OrphanedTableLocks(uncommitted, builds, sessions, commitResolver);
+        commands = new CommandExecutor(uncommitted, committed.cuts(), builds, placer, sessions);
         responses = new CommandResponses(uncommitted, nodes, leases);
         freshCuts = new FreshCutRounds(rpc, uncommitted);
         queries = new StatusQueries(committed, nodes);
@@ -256,8 +255,7 @@ public final class ControllerLeader {
         groups.updatePlacement();
         contactSilentNodes();
         sessions.releaseOrphans();
-        tentativeChanges.revertOrphans();
-        tentativeChanges.releaseOrphanedTableLocks(commitResolver);
+        orphanedLocks.releaseLocks();
         supervisor.superviseDataflows();
         retention.advanceRetainedCut();
         uncommitted.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
@@ -265,12 +263,10 @@ public final class ControllerLeader {
 
     private void contactSilentNodes() {
         ClusterMetadata metadata = committed.metadata();
-        if (metadata.catalog().featureVersion() >= FeatureVersion.LEADER_ANNOUNCEMENTS) {
-            metadata.nodes().keySet().stream()
-                    .filter(nodeId -> nodes.getSilenceNanos(nodeId) >= MAINTENANCE_INTERVAL_NANOS)
-                    .forEach(nodeId ->
-                            endpoint.send(Service.CONTROLLER.addressOn(nodeId), LeaderAnnouncement.create(metadata)));
-        }
+        metadata.nodes().keySet().stream()
+                .filter(nodeId -> nodes.getSilenceNanos(nodeId) >= MAINTENANCE_INTERVAL_NANOS)
+                .forEach(nodeId ->
+                        endpoint.send(Service.CONTROLLER.addressOn(nodeId), LeaderAnnouncement.create(metadata)));
     }
 
     private void measureBacklog() {

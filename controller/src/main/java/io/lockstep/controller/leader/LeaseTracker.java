@@ -6,8 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lockstep.controller.agent.ServingLease;
 import io.lockstep.controller.leader.state.NodeTracker;
 import io.lockstep.controller.leader.state.UncommittedState;
-import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.LeaseState;
 import io.lockstep.protocol.cluster.Role;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -27,7 +27,7 @@ final class LeaseTracker {
 
     private record Expiry(long cutNumber, long timeNanos) {}
 
-    /** {@code cutNumber} is a cut whose metadata has the changes behind a node's exemption and {@code retiredVoteCount}. */
+    /** {@code cutNumber} is a cut whose metadata has the changes behind a node's {@code retiredVoteCount}. */
     private record MissedChanges(long incarnation, int retiredVoteCount, long cutNumber) {}
 
     private final UncommittedState uncommitted;
@@ -37,10 +37,10 @@ final class LeaseTracker {
     /** A cut whose metadata has the node as down or suspended. By address, so that it outlasts a replacement or a removal. */
     private final Map<String, Long> downCutsByAddress = new HashMap<>();
 
-    /** For each node that {@link ClusterNode#isLeaseSuspended}, a cut since which it has been so. */
+    /** For each node that {@link LeaseState#isSuspended}, a cut since which it has been so. */
     private final Map<Integer, Long> suspensionCutsByNodeId = new HashMap<>();
 
-    /** For each node that {@link ClusterNode#isNew}, a cut whose metadata has it. */
+    /** For each node that {@link LeaseState#isNewVoter}, a cut whose metadata has it. */
     private final Map<Integer, Long> joinCutsByNodeId = new HashMap<>();
 
     private final Map<Integer, MissedChanges> missedChangesByNodeId = new HashMap<>();
@@ -59,16 +59,13 @@ final class LeaseTracker {
 
     /** Returns whether only live nodes can hold a lease without having {@code cutNumber}. */
     boolean haveOtherLeasesExpired(long cutNumber) {
-        ClusterMetadata metadata = uncommitted.metadata().current();
-        return !ServingLease.isRequired(metadata)
-                || (Math.min(cutNumber, lastDownCut) <= expiredCut
-                        && metadata.nodes().values().stream().noneMatch(ClusterNode::isLeaseExempt));
+        return Math.min(cutNumber, lastDownCut) <= expiredCut;
     }
 
-    /** Returns the nodes that are down and may still serve, because they missed the upgrade, a removal or a replacement. */
+    /** Returns the nodes that are down and may still serve, because they missed a removal or a replacement. */
     List<Integer> listOutdatedNodeIds() {
         return uncommitted.metadata().current().nodes().values().stream()
-                .filter(node -> !node.isLive() && node.hasLeaseExceptions())
+                .filter(node -> !node.isLive() && node.lease().retiredVoteCount() > 0)
                 .map(ClusterNode::nodeId)
                 .toList();
     }
@@ -78,7 +75,7 @@ final class LeaseTracker {
      * timeout and not after it.
      */
     void requestSuspensions() {
-        isSuspensionRequested = ServingLease.isRequired(uncommitted.metadata().current());
+        isSuspensionRequested = true;
     }
 
     /** Must run in the same task as each change of liveness, and periodically. */
@@ -86,7 +83,7 @@ final class LeaseTracker {
         uncommitted.metadata().current().nodes().values().forEach(this::updateSuspension);
         isSuspensionRequested = false;
         uncommitted.metadata().current().nodes().values().forEach(this::recordExpiry);
-        uncommitted.metadata().current().nodes().values().forEach(this::clearLeaseExceptions);
+        uncommitted.metadata().current().nodes().values().forEach(this::clearRetiredVotes);
         Collection<ClusterNode> allNodes =
                 uncommitted.metadata().current().nodes().values();
         allNodes.forEach(this::trackNode);
@@ -104,11 +101,14 @@ final class LeaseTracker {
                 allNodes.stream().filter(node -> node.hasRole(Role.SHARD)).toList();
         long quorumCut = findQuorumCut(
                 shardNodes,
-                allNodes.stream().mapToInt(ClusterNode::retiredVoteCount).max().orElse(0));
+                allNodes.stream()
+                        .mapToInt(node -> node.lease().retiredVoteCount())
+                        .max()
+                        .orElse(0));
         pendingExpiries.add(new Expiry(quorumCut, nowNanos + EXPIRY_DELAY_NANOS));
         for (ClusterNode node : shardNodes) {
             if (joinCutsByNodeId.getOrDefault(node.nodeId(), Long.MAX_VALUE) <= quorumCut) {
-                uncommitted.metadata().putNode(node.withNew(false));
+                uncommitted.metadata().putNode(node.withLease(node.lease().withNewVoter(false)));
             }
         }
     }
@@ -116,9 +116,9 @@ final class LeaseTracker {
     private void updateSuspension(ClusterNode node) {
         boolean isSilent = nodes.getSilenceNanos(node.nodeId()) > SUSPENSION_TIMEOUT_NANOS;
         if (isSilent && isSuspensionRequested && node.isLive() && !node.isStopped()) {
-            uncommitted.metadata().putNode(node.withLeaseSuspended(true));
-        } else if (node.isLeaseSuspended() && !isSilent && nodes.getReportedCut(node.nodeId()) >= 0) {
-            uncommitted.metadata().putNode(node.withLeaseSuspended(false));
+            uncommitted.metadata().putNode(node.withLease(node.lease().withSuspended(true)));
+        } else if (node.lease().isSuspended() && !isSilent && nodes.getReportedCut(node.nodeId()) >= 0) {
+            uncommitted.metadata().putNode(node.withLease(node.lease().withSuspended(false)));
         }
     }
 
@@ -126,34 +126,32 @@ final class LeaseTracker {
     private void recordExpiry(ClusterNode node) {
         // Every majority that such a node can count tells it that it is down.
         if (!node.isLive()
-                && !node.isLeaseExempt()
-                && ServingLease.isRequired(uncommitted.metadata().current())
                 && downCutsByAddress.getOrDefault(node.descriptor().peerAddress(), Long.MAX_VALUE) <= expiredCut) {
-            uncommitted.metadata().putNode(node.withLeaseExpired(true));
+            uncommitted.metadata().putNode(node.withLease(node.lease().withExpired(true)));
         }
     }
 
     /** Clears them once the process has reported the changes behind them, or can no longer serve. */
-    private void clearLeaseExceptions(ClusterNode node) {
-        if (!node.hasLeaseExceptions()) {
+    private void clearRetiredVotes(ClusterNode node) {
+        if (node.lease().retiredVoteCount() == 0) {
             missedChangesByNodeId.remove(node.nodeId());
             return;
         }
         MissedChanges missed = missedChangesByNodeId.get(node.nodeId());
         if (missed == null
                 || missed.incarnation != node.incarnation()
-                || missed.retiredVoteCount != node.retiredVoteCount()) {
-            missed = new MissedChanges(node.incarnation(), node.retiredVoteCount(), uncommitted.requireCut());
+                || missed.retiredVoteCount != node.lease().retiredVoteCount()) {
+            missed = new MissedChanges(node.incarnation(), node.lease().retiredVoteCount(), uncommitted.requireCut());
             missedChangesByNodeId.put(node.nodeId(), missed);
         }
-        if (node.isStopped() || node.isLeaseExpired() || nodes.getReportedCut(node.nodeId()) >= missed.cutNumber) {
-            uncommitted.metadata().putNode(node.withLeaseExceptions(false, 0));
+        if (node.isStopped() || node.lease().isExpired() || nodes.getReportedCut(node.nodeId()) >= missed.cutNumber) {
+            uncommitted.metadata().putNode(node.withLease(node.lease().withRetiredVoteCount(0)));
             missedChangesByNodeId.remove(node.nodeId());
         }
     }
 
     private void trackNode(ClusterNode node) {
-        if (node.isLeaseSuspended()) {
+        if (node.lease().isSuspended()) {
             suspensionCutsByNodeId.computeIfAbsent(node.nodeId(), _ -> uncommitted.requireCut());
         } else {
             suspensionCutsByNodeId.remove(node.nodeId());
@@ -165,7 +163,7 @@ final class LeaseTracker {
                     node.descriptor().peerAddress(),
                     _ -> requireNonNullElseGet(suspensionCutsByNodeId.get(node.nodeId()), uncommitted::requireCut));
         }
-        if (node.isNew()) {
+        if (node.lease().isNewVoter()) {
             joinCutsByNodeId.computeIfAbsent(node.nodeId(), _ -> uncommitted.requireCut());
         } else {
             joinCutsByNodeId.remove(node.nodeId());
@@ -183,7 +181,7 @@ final class LeaseTracker {
         Comparator<ClusterNode> byCut = Comparator.comparingLong(this::getKnownCut);
         for (ClusterNode node : shardNodes.stream().sorted(byCut.reversed()).toList()) {
             uninformedCount--;
-            informedCount += node.isNew() ? 0 : 1;
+            informedCount += node.lease().isNewVoter() ? 0 : 1;
             if (informedCount >= uninformedCount) {
                 return getKnownCut(node);
             }

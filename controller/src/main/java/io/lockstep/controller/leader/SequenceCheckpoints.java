@@ -11,7 +11,6 @@ import io.lockstep.controller.state.ControllerState;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.Endpoint;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Sequence;
 import java.util.Map;
 import java.util.TreeMap;
@@ -72,9 +71,7 @@ final class SequenceCheckpoints {
     }
 
     private void sendCheckpoint() {
-        if (committed.metadata().catalog().featureVersion() < FeatureVersion.SEQUENCE_CHECKPOINTS) {
-            return;
-        }
+
         SequenceCheckpoint checkpoint = new SequenceCheckpoint(new TreeMap<>(callCountsBySequenceId));
         committed.metadata().nodes().values().stream()
                 .filter(node -> node.isLive() && node.hasRole(Role.SHARD))

@@ -9,13 +9,14 @@ import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.Set;
 
 /** Executes {@code ALTER SYSTEM SET}. It changes only the goal; the placement follows in the background. */
 final class SystemAlteration {
     private SystemAlteration() {}
 
-    static int parseValue(String name, String text) {
+    private static int parseValue(String name, String text) {
         Integer value = Ints.tryParse(text.strip());
         if (value == null) {
             throw new SqlException(
@@ -28,6 +29,9 @@ final class SystemAlteration {
         int value = parseValue(name, text);
         switch (name) {
             case "drain_node" -> drainNode(metadata, getNode(metadata, value));
+            case FeatureVersion.SETTING_NAME ->
+                throw new SqlException(SqlState.CANT_CHANGE_RUNTIME_PARAM, "feature_version cannot be changed")
+                        .withHint("The first start of this release has upgraded the cluster.");
             case "resume_node" -> metadata.putNode(getNode(metadata, value).withDraining(false));
             case "remove_node" -> removeNode(metadata, getNode(metadata, value));
             default -> {

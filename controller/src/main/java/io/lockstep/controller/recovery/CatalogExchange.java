@@ -2,7 +2,6 @@ package io.lockstep.controller.recovery;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.runtime.Address;
@@ -10,7 +9,6 @@ import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.catalog.Catalog;
-import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -59,19 +57,7 @@ public final class CatalogExchange {
         if (!peerIds.isEmpty()) {
             nextRequestNanos = nowNanos + REQUEST_INTERVAL_NANOS;
             int peerId = peerIds.get(Math.floorMod(peerIndex++, peerIds.size()));
-            requestCatalog(peerId, version);
-        }
-    }
-
-    private void requestCatalog(int peerId, long version) {
-        if (getNewestCatalog().featureVersion() >= FeatureVersion.CATALOG_BEFORE_ROWS) {
             endpoint.send(Service.CONTROLLER.addressOn(peerId), new CatalogRequest(version));
-        } else {
-            // Every release answers a heartbeat by sending the missing metadata to this node's feed.
-            endpoint.send(
-                    Service.CLUSTER_FEED.addressOn(peerId),
-                    new FeedMessage.Heartbeat(
-                            view.metadata().version(), view.latestCut().number(), /* treeChild= */ false, List.of()));
         }
     }
 

@@ -3,14 +3,11 @@ package io.lockstep.controller.recovery;
 import com.google.common.collect.Streams;
 import io.lockstep.controller.state.ControllerRecord;
 import io.lockstep.controller.state.ControllerState;
-import io.lockstep.protocol.cluster.Cut;
-import io.lockstep.replication.LogPosition;
 import io.lockstep.sql.analyzer.TimeZoneSearch;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.CatalogUndo;
 import io.lockstep.sql.catalog.CheckConstraint;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Table;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -26,9 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 final class CatalogRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogRecovery.class);
-
-    /** {@code isSuperseded} says that the shard's best log is known to be as recent as the recovered catalog. */
-    private record ShardSchema(StoredSchema stored, boolean isSuperseded) {}
 
     private CatalogRecovery() {}
 
@@ -46,18 +40,9 @@ final class CatalogRecovery {
                         .filter(change -> isLogCurrent
                                 && state.recordStore().find(ControllerRecord.Build.class, change.key()) == null)
                         .toList();
-        Set<ShardSchema> schemas = new LinkedHashSet<>();
+        Set<StoredSchema> schemas = new LinkedHashSet<>();
         for (int shardId = 0; shardId < state.metadata().shardCount(); shardId++) {
-            StoredSchema schema = survivors.findSchemaOfBestLog(shardId).orElse(null);
-            if (schema != null) {
-                // A rollback of the upgrade runs a release that leaves the schema files as they are.
-                boolean mayBeOutdated = schema.catalog().featureVersion() < FeatureVersion.CATALOG_BEFORE_ROWS;
-                schemas.add(new ShardSchema(
-                        schema,
-                        mayBeOutdated
-                                && isLogCurrent
-                                && hasReachedCatalog(state, shardId, survivors.getBestPosition(shardId))));
-            }
+            survivors.findSchemaOfBestLog(shardId).ifPresent(schemas::add);
         }
         List<CatalogObject> weakenedTables = new ArrayList<>();
         for (Table table : catalog.tables()) {
@@ -73,23 +58,11 @@ final class CatalogRecovery {
         return catalog.withDefinitions(weakenedTables);
     }
 
-    /** Returns whether a log that ends at {@code position} has all entries of some cut with the logged catalog. */
-    private static boolean hasReachedCatalog(ControllerState state, int shardId, LogPosition position) {
-        Cut cut = state.cuts().latestCut();
-        while (cut != null && cut.catalogVersion() == state.metadata().catalog().version()) {
-            if (position.isAtLeast(new LogPosition(cut.term(shardId), cut.index(shardId)))) {
-                return cut.index(shardId) > 0;
-            }
-            cut = state.cuts().findCut(cut.number() - 1);
-        }
-        return false;
-    }
-
     private static Table removeUncheckedConstraints(
             Catalog catalog,
             Table table,
             List<ControllerRecord.TentativeChange> tentativeChanges,
-            Set<ShardSchema> schemas) {
+            Set<StoredSchema> schemas) {
         Table result = table;
         for (ControllerRecord.TentativeChange change : tentativeChanges) {
             if (change.altersTable(table.id())) {
@@ -97,19 +70,15 @@ final class CatalogRecovery {
                         change.before().getTable(table.id()), change.after().getTable(table.id()), result);
             }
         }
-        for (ShardSchema schema : schemas) {
-            Table checked = schema.stored().findCheckedTable(table.id());
+        for (StoredSchema schema : schemas) {
+            Table checked = schema.findCheckedTable(table.id());
             if (checked == null || checked.revision() >= table.revision()) {
                 continue;
             }
-            if (!schema.isSuperseded()
-                    || StoredSchema.isPinned(catalog, table.id())
-                    || StoredSchema.isPinned(schema.stored().catalog(), table.id())) {
-                boolean isRebound = schema.stored().catalog().featureVersion() != catalog.featureVersion()
-                        || hasWiderColumn(checked, table);
-                result = CatalogUndo.removeAddedConstraints(
-                        isRebound ? includeReboundChecks(checked, table) : checked, table, result);
-            }
+            boolean isRebound =
+                    schema.catalog().featureVersion() != catalog.featureVersion() || hasWiderColumn(checked, table);
+            result = CatalogUndo.removeAddedConstraints(
+                    isRebound ? includeReboundChecks(checked, table) : checked, table, result);
         }
         return result;
     }

@@ -35,7 +35,7 @@ public final class HistoryRestart {
         ClusterMetadata old = state.metadata();
         Map<Integer, ClusterNode> nodes = new TreeMap<>(old.nodes());
         // A node may have renewed its lease in the lost part of the history.
-        nodes.replaceAll((_, node) -> node.withLeaseExpired(false));
+        nodes.replaceAll((_, node) -> node.withLease(node.lease().withExpired(false)));
         survivors
                 .listNodes()
                 .forEach(node ->

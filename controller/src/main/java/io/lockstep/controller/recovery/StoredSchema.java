@@ -58,7 +58,7 @@ public record StoredSchema(
                 checked.localIndexes());
     }
 
-    static boolean isPinned(Catalog catalog, int tableId) {
+    private static boolean isPinned(Catalog catalog, int tableId) {
         return catalog.tableLocks().stream()
                 .anyMatch(lock -> lock.pinnedIds().contains(tableId)
                         || (lock.undo() != null && lock.undo().changedIds().contains(tableId)));

@@ -114,8 +114,8 @@ public sealed interface ControllerRecord {
     }
 
     /**
-     * A schema change, with request id {@code key}, whose new constraints {@code owner} is still checking. The catalogs
-     * need to hold only the relations that it changes.
+     * Stored only by feature version 1: a schema change, with request id {@code key}, whose new constraints {@code owner}
+     * was still checking. The catalogs need to hold only the relations that it changes.
      */
     record TentativeChange(UUID key, Session owner, Catalog before, Catalog after) implements ControllerRecord {
         /** Returns the owner of the table lock that the change has taken, if it has taken one. */

@@ -1,8 +1,10 @@
 package io.lockstep.controller.leader;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.io.Resources;
 import io.lockstep.controller.leader.dataflow.CatalogUpgrade;
 import io.lockstep.controller.leader.dataflow.MissingDataflows;
 import io.lockstep.controller.leader.state.UncommittedState;
@@ -15,10 +17,12 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.runtime.codec.Codec;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.analyzer.Analyzer;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.catalog.TableLock;
@@ -28,11 +32,15 @@ import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.parser.SqlParser;
 import io.lockstep.sql.plan.BoundStatement;
 import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.type.SqlType;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -102,7 +110,70 @@ class CatalogUpgradeTest {
                 upgrade(List.of()).metadata().catalog().apply(new CatalogChange.RevertProvisional(lock.ownerId()));
 
         assertThat(restored.findTable("dropped").columns().getFirst().defaultValue())
-                .isEqualTo(createCall.apply("~(text,text)"));
+                .isEqualTo(createCall.apply("~(text,text)@2"));
+    }
+
+    @Test
+    void tentativeChangeIsReverted() {
+        ControllerRecord change =
+                applyTentatively("ALTER TABLE t ADD COLUMN amount int CONSTRAINT unchecked CHECK (amount > 0)");
+
+        ControllerState upgraded = upgrade(List.of(change));
+
+        Table table = upgraded.metadata().catalog().findTable("t");
+        assertThat(table.checks()).isEmpty();
+        assertThat(table.getVisibleColumns()).hasSize(2);
+        assertThat(upgraded.recordStore().list(ControllerRecord.TentativeChange.class))
+                .isEmpty();
+    }
+
+    @Test
+    void revertKeepsAConcurrentAlteration() {
+        ControllerRecord change = applyTentatively("ALTER TABLE t ADD CONSTRAINT unchecked CHECK (id > 0)");
+        catalog = catalog.apply(bindChange("ALTER TABLE t ADD CONSTRAINT concurrent CHECK (id < 9)"));
+
+        assertThat(upgrade(List.of(change)).metadata().catalog().findTable("t").checks())
+                .map(CheckConstraint::name)
+                .containsExactly("concurrent");
+    }
+
+    @Test
+    void pendingTentativeChangeNeverTakesEffect() {
+        String sql = "ALTER TABLE t ADD CONSTRAINT unchecked CHECK (id > 0)";
+        Catalog before = catalog;
+        ControllerRecord.TentativeChange change = applyTentatively(sql);
+        catalog = before;
+        var build = new ControllerRecord.Build(
+                change.key(), bindChange(sql), catalog.nextId(), List.of(), List.of(), 0, null);
+
+        assertThat(upgrade(List.of(change, build))
+                        .metadata()
+                        .catalog()
+                        .findTable("t")
+                        .checks())
+                .isEmpty();
+    }
+
+    /** The file has a catalog that feature version 1 bound, and then the plan of each view's dataflow. */
+    @Test
+    void version1RebuildsOnlyTheViewsThatEvaluateTooMuch() throws IOException {
+        Iterator<byte[]> records = Resources.readLines(Resources.getResource("version-1-views.txt"), UTF_8).stream()
+                .map(Base64.getDecoder()::decode)
+                .iterator();
+        catalog = Codec.of(Catalog.class).decode(records.next());
+        catalog.views().forEach(view -> addDataflow(view, Codec.of(Plan.class).decode(records.next()), 3));
+
+        assertThat(upgrade(List.of()).metadata().dataflows().values())
+                .map(dataflow -> dataflow.definition().relationName())
+                .containsExactlyInAnyOrder("lower", "safe_filter", "safe_branch");
+        assertThat(dataflows).hasSize(5);
+    }
+
+    private ControllerRecord.TentativeChange applyTentatively(String sql) {
+        Catalog before = catalog;
+        catalog = catalog.apply(bindChange(sql));
+        return new ControllerRecord.TentativeChange(
+                new UUID(0, 1), new ControllerRecord.Session(0, 0, 0), before, catalog);
     }
 
     private CatalogChange bindChange(String sql) {
@@ -114,18 +185,23 @@ class CatalogUpgradeTest {
     private long createView(String name, String query) {
         catalog = catalog.apply(bindChange("CREATE MATERIALIZED VIEW " + name + " AS " + query));
         View view = (View) catalog.findRelation(name);
+        return addDataflow(view, Plans.inlineViews(Plans.scanView(view), catalog), DataflowDefinition.COMPILER_VERSION);
+    }
+
+    private long addDataflow(View view, Plan plan, int compilerVersion) {
         long dataflowId = dataflows.size() + 1L;
         DataflowDefinition definition = new DataflowDefinition(
                 dataflowId,
                 view.id(),
-                name,
+                view.name(),
                 view.id(),
-                Plans.inlineViews(Plans.scanView(view), catalog),
+                plan,
                 List.of(SortKey.ascending(0)),
                 false,
                 cut,
                 1,
-                1);
+                1,
+                compilerVersion);
         dataflows.put(
                 dataflowId, new Dataflow(definition, List.of(List.of(0)), List.of(List.of(0)), 0, Dataflow.NEVER));
         return dataflowId;

@@ -298,11 +298,7 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
             throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "the schema has changed since cut " + command.afterCut())
                     .withHint(SNAPSHOT_HINT);
         }
-        if (!version.readsSameStorage(definition.plan())) {
-            // A controller of the previous release has started the feed during a refill that has been rolled back
-            // since.
-            throw new SqlException(RELATION_CHANGED);
-        }
+
         StreamId streamId = StreamId.ofViewPartition(dataflowId, 0, definition.projectorPartitions());
         Supplier<List<Integer>> producers =
                 () -> lane.cluster().metadata().getProjectorNodeIds(dataflowId, streamId.producerPartition());

@@ -11,8 +11,6 @@ import io.lockstep.protocol.stream.Frame;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.expression.Expression;
-import io.lockstep.sql.plan.Plan;
-import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.ValueCosts;
@@ -35,13 +33,8 @@ final class FeedDecoder {
 
     FeedDecoder(DataflowDefinition definition, boolean includesSnapshot) {
         IndexLayout layout = definition.planLayout();
-        // The controller of an earlier release starts the feed of a table with its dropped columns.
-        List<Integer> visibleColumns =
-                definition.plan() instanceof Plan.TableScan scan && scan.table().id() == definition.relationId()
-                        ? scan.table().getVisibleColumns()
-                        : Plans.getOrdinals(layout.outputs().size());
-        spineColumns = visibleColumns.stream()
-                .mapToInt(column -> ((Expression.Column) layout.outputs().get(column)).index())
+        spineColumns = layout.outputs().stream()
+                .mapToInt(output -> ((Expression.Column) output).index())
                 .toArray();
         firstReportedCut = definition.startCut().number() + (includesSnapshot ? 0 : 1);
     }

@@ -41,16 +41,6 @@ record RelationVersion(String name, List<ResultColumn> columns, Plan plan) {
                 && Arrays.equals(codec.encode(plan), codec.encode(other.plan));
     }
 
-    boolean readsSameStorage(Plan other) {
-        return listStorageIds(plan).equals(listStorageIds(other));
-    }
-
-    private static List<Integer> listStorageIds(Plan plan) {
-        return Plans.getScans(plan).stream()
-                .map(scan -> ((Plan.TableScan) scan).table().storageId())
-                .toList();
-    }
-
     private static Plan reduceTablesToStorageIds(Plan plan) {
         return plan instanceof Plan.TableScan scan
                 ? new Plan.TableScan(Table.of(scan.table().storageId(), "", List.of(), List.of()), scan.columns())

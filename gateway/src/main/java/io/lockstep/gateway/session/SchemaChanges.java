@@ -245,7 +245,7 @@ public final class SchemaChanges {
 
     private CatalogChange createBatch(List<CatalogChange> userChanges) {
         List<CatalogChange> changes = new ArrayList<>();
-        changes.add(new CatalogChange.RequireFeatureVersion(getBaseCatalog().featureVersion()));
+
         steps.stream().skip(publishedCount).map(Step::change).forEach(changes::add);
         changes.addAll(userChanges);
         return new CatalogChange.Batch(changes);

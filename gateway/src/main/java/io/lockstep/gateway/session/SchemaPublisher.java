@@ -7,7 +7,6 @@ import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.ChangePreconditions;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.TableLock;
 import java.util.List;
 import java.util.function.Supplier;
@@ -27,9 +26,7 @@ public final class SchemaPublisher {
 
     /** Waits until no node answers from before a change that the controller has applied, even one that failed with 08007. */
     public static LoopFuture<Void> awaitEarlierChanges(Session session) {
-        return session.lane().cluster().metadata().catalog().featureVersion() < FeatureVersion.SERVING_LEASES
-                ? LoopFuture.DONE
-                : publish(session, new CatalogChange.Batch(List.of()), ChangePreconditions.NONE);
+        return publish(session, new CatalogChange.Batch(List.of()), ChangePreconditions.NONE);
     }
 
     /** Publishes a {@code change} that predicts no ids. */

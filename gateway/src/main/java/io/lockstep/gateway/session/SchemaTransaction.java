@@ -1,7 +1,6 @@
 package io.lockstep.gateway.session;
 
 import io.lockstep.gateway.async.Futures;
-import io.lockstep.gateway.transaction.PartialCommits;
 import io.lockstep.gateway.transaction.RowParticipant;
 import io.lockstep.gateway.transaction.SchemaParticipant;
 import io.lockstep.gateway.transaction.TransactionCoordinator;
@@ -15,7 +14,6 @@ import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.CatalogUndo;
 import io.lockstep.sql.catalog.ChangePreconditions;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.TableLock;
 import java.util.List;
@@ -223,8 +221,7 @@ public final class SchemaTransaction implements SchemaParticipant {
 
     @Override
     public boolean commitsAroundRows() {
-        return supportsCommitPoints()
-                && hasUnpublishedChanges()
+        return hasUnpublishedChanges()
                 && session.coordinator().rows().hasWrites()
                 && !canCommitInShard()
                 && (provisionalChanges.hasDependentWrites() || provisionalChanges.mayHaveMovedData())
@@ -276,8 +273,7 @@ public final class SchemaTransaction implements SchemaParticipant {
 
     @Override
     public boolean canCommitInShard() {
-        return supportsCommitPoints()
-                && session.coordinator().rows().getLockedKeys().size() == 1;
+        return session.coordinator().rows().getLockedKeys().size() == 1;
     }
 
     @Override
@@ -288,14 +284,9 @@ public final class SchemaTransaction implements SchemaParticipant {
 
     @Override
     public LoopFuture<Void> commit() {
-        if (supportsCommitPoints() && (commitsBeforeRows || !userChanges.isEmpty())) {
-            return setCommitPoint(null);
-        }
-        return provisionalChanges
-                .confirm(commitPreconditions)
-                .thenCompose(_ -> userChanges.isEmpty()
-                        ? LoopFuture.DONE
-                        : PartialCommits.runAfter("the transaction's changes of relations", this::publishUserChanges));
+        return commitsBeforeRows || !userChanges.isEmpty()
+                ? setCommitPoint(null)
+                : provisionalChanges.confirm(commitPreconditions);
     }
 
     @Override
@@ -398,9 +389,5 @@ public final class SchemaTransaction implements SchemaParticipant {
     private LoopFuture<Void> setCommitPoint(@Nullable Integer shardId) {
         return provisionalChanges.setCommitPoint(
                 new TableLock.CommitPoint(shardId, userChanges.listChanges()), commitPreconditions);
-    }
-
-    private boolean supportsCommitPoints() {
-        return session.lane().cluster().metadata().catalog().featureVersion() >= FeatureVersion.SINGLE_COMMIT_POINT;
     }
 }

@@ -16,7 +16,6 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.View;
@@ -131,19 +130,18 @@ final class AdminCommands {
                     "a password of " + password.length() + " characters exceeds the limit of "
                             + ScramVerifier.MAX_PASSWORD_LENGTH);
         }
-        String verifier = password == null ? null : createVerifier(session, catalog, password);
+        String verifier = password == null ? null : createVerifier(session, password);
         CatalogChange change = user.isNew()
                 ? new CatalogChange.CreateUser(user.name(), requireNonNull(verifier), requireNonNull(user.privilege()))
                 : new CatalogChange.AlterUser(user.name(), verifier, user.privilege());
         return changeSchema(session, catalog, new Command.Ddl(change, List.of(), List.of()));
     }
 
-    private static String createVerifier(Session session, Catalog catalog, String password) {
-        ScramVerifier verifier = Objects.requireNonNullElseGet(
-                ScramVerifier.tryDecode(password),
-                () -> ScramVerifier.fromPassword(
-                        password, session.lane().runtime().secretRandom()));
-        return (catalog.featureVersion() >= FeatureVersion.PGJDBC_PASSWORD_KEYS ? verifier : verifier.retainLibpqKeys())
+    private static String createVerifier(Session session, String password) {
+        return Objects.requireNonNullElseGet(
+                        ScramVerifier.tryDecode(password),
+                        () -> ScramVerifier.fromPassword(
+                                password, session.lane().runtime().secretRandom()))
                 .encode();
     }
 

@@ -1,6 +1,7 @@
 package io.lockstep.protocol.cluster;
 
 import java.util.Locale;
+import java.util.Objects;
 
 /**
  * A registered node.
@@ -8,13 +9,7 @@ import java.util.Locale;
  * @param incarnation a random number that identifies the node's current process
  * @param draining whether an operator has asked to move all replicas off the node
  * @param slow whether the node responds much later than its peers, so that work which others can do should avoid it
- * @param isNew whether some shard nodes may still grant leases by a majority that omits this shard node
- * @param isLeaseSuspended whether the node must not renew its lease, because it went silent during a schema change
  * @param isStopped whether the process will never hold or grant a lease again: it has shut down, or an operator declared it lost
- * @param isLeaseExempt whether the process may not know of the feature version that requires leases, and so serve without one
- * @param retiredVoteCount the votes that the process may still count toward a lease, because it may not know that their shard
- *     nodes were removed or replaced
- * @param isLeaseExpired whether the node has no lease and cannot get one before it is live again, even from retired votes
  */
 public record ClusterNode(
         NodeDescriptor descriptor,
@@ -22,12 +17,8 @@ public record ClusterNode(
         Liveness liveness,
         boolean draining,
         boolean slow,
-        boolean isNew,
-        boolean isLeaseSuspended,
         boolean isStopped,
-        boolean isLeaseExempt,
-        int retiredVoteCount,
-        boolean isLeaseExpired) {
+        LeaseState lease) {
     public static final String UNKNOWN_STATE = "unknown";
 
     /** The failure detector's result. A wrong one costs only time: a node that is not live gets no lease. */
@@ -42,8 +33,13 @@ public record ClusterNode(
         DEAD
     }
 
+    public ClusterNode {
+        // Earlier releases stored other fields, which describe processes that the upgrade has stopped.
+        lease = Objects.requireNonNullElse(lease, LeaseState.INITIAL);
+    }
+
     public ClusterNode(NodeDescriptor descriptor, long incarnation, Liveness liveness, boolean draining) {
-        this(descriptor, incarnation, liveness, draining, false, false, false, false, false, 0, false);
+        this(descriptor, incarnation, liveness, draining, false, false, LeaseState.INITIAL);
     }
 
     public int nodeId() {
@@ -72,127 +68,24 @@ public record ClusterNode(
         return isStatusConfirmed || !isLive() ? liveness.name().toLowerCase(Locale.ROOT) : UNKNOWN_STATE;
     }
 
-    public boolean hasLeaseExceptions() {
-        return isLeaseExempt || retiredVoteCount > 0;
-    }
-
     public ClusterNode withLiveness(Liveness value) {
-        return new ClusterNode(
-                descriptor,
-                incarnation,
-                value,
-                draining,
-                slow,
-                isNew,
-                isLeaseSuspended,
-                isStopped,
-                isLeaseExempt,
-                retiredVoteCount,
-                isLeaseExpired && (value == Liveness.DOWN || value == Liveness.DEAD));
+        boolean isExpired = lease.isExpired() && (value == Liveness.DOWN || value == Liveness.DEAD);
+        return new ClusterNode(descriptor, incarnation, value, draining, slow, isStopped, lease.withExpired(isExpired));
     }
 
     public ClusterNode withDraining(boolean value) {
-        return new ClusterNode(
-                descriptor,
-                incarnation,
-                liveness,
-                value,
-                slow,
-                isNew,
-                isLeaseSuspended,
-                isStopped,
-                isLeaseExempt,
-                retiredVoteCount,
-                isLeaseExpired);
+        return new ClusterNode(descriptor, incarnation, liveness, value, slow, isStopped, lease);
     }
 
     public ClusterNode withSlow(boolean value) {
-        return new ClusterNode(
-                descriptor,
-                incarnation,
-                liveness,
-                draining,
-                value,
-                isNew,
-                isLeaseSuspended,
-                isStopped,
-                isLeaseExempt,
-                retiredVoteCount,
-                isLeaseExpired);
-    }
-
-    public ClusterNode withNew(boolean value) {
-        return new ClusterNode(
-                descriptor,
-                incarnation,
-                liveness,
-                draining,
-                slow,
-                value,
-                isLeaseSuspended,
-                isStopped,
-                isLeaseExempt,
-                retiredVoteCount,
-                isLeaseExpired);
-    }
-
-    public ClusterNode withLeaseSuspended(boolean value) {
-        return new ClusterNode(
-                descriptor,
-                incarnation,
-                liveness,
-                draining,
-                slow,
-                isNew,
-                value,
-                isStopped,
-                isLeaseExempt,
-                retiredVoteCount,
-                isLeaseExpired);
-    }
-
-    public ClusterNode withLeaseExceptions(boolean isExempt, int voteCount) {
-        return new ClusterNode(
-                descriptor,
-                incarnation,
-                liveness,
-                draining,
-                slow,
-                isNew,
-                isLeaseSuspended,
-                isStopped,
-                isExempt,
-                voteCount,
-                isLeaseExpired);
+        return new ClusterNode(descriptor, incarnation, liveness, draining, value, isStopped, lease);
     }
 
     public ClusterNode withStopped(boolean value) {
-        return new ClusterNode(
-                descriptor,
-                incarnation,
-                liveness,
-                draining,
-                slow,
-                isNew,
-                isLeaseSuspended,
-                value,
-                isLeaseExempt,
-                retiredVoteCount,
-                isLeaseExpired);
+        return new ClusterNode(descriptor, incarnation, liveness, draining, slow, value, lease);
     }
 
-    public ClusterNode withLeaseExpired(boolean value) {
-        return new ClusterNode(
-                descriptor,
-                incarnation,
-                liveness,
-                draining,
-                slow,
-                isNew,
-                isLeaseSuspended,
-                isStopped,
-                isLeaseExempt,
-                retiredVoteCount,
-                value);
+    public ClusterNode withLease(LeaseState value) {
+        return new ClusterNode(descriptor, incarnation, liveness, draining, slow, isStopped, value);
     }
 }

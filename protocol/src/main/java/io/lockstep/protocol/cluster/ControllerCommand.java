@@ -12,19 +12,6 @@ public sealed interface ControllerCommand {
             @Nullable Integer expectedNextId,
             @Nullable ChangePreconditions preconditions) implements ControllerCommand {}
 
-    /**
-     * Sent only by gateways of feature version 1, for constraints that the existing rows have yet to be checked against. The
-     * controller reverts the change at a {@link RevertChange}, or if the node fails before a {@link ConfirmChange}.
-     */
-    record ChangeCatalogTentatively(
-            CatalogChange change,
-            @Nullable Integer expectedNextId,
-            @Nullable ChangePreconditions preconditions) implements ControllerCommand {}
-
-    record ConfirmChange(UUID changeId) implements ControllerCommand {}
-
-    record RevertChange(UUID changeId) implements ControllerCommand {}
-
     record Rebuild(int relationId) implements ControllerCommand {}
 
     record Cancel(UUID requestId) implements ControllerCommand {}

@@ -1,7 +1,6 @@
 package io.lockstep.protocol.cluster;
 
 import io.lockstep.protocol.layout.IndexLayout;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.SortKey;
 import java.util.List;
@@ -17,7 +16,7 @@ import java.util.List;
  * @param keys the index order; the first key selects the view partition
  * @param flat whether lookup joins are forbidden
  * @param startCut the cut of the initial table scan
- * @param compilerVersion the result of {@link #selectCompilerVersion} when the dataflow started
+ * @param compilerVersion the {@link #COMPILER_VERSION} when the dataflow started
  */
 public record DataflowDefinition(
         long id,
@@ -63,11 +62,6 @@ public record DataflowDefinition(
                 projectorPartitions,
                 viewPartitions,
                 COMPILER_VERSION);
-    }
-
-    /** Returns the latest compiler version that every node of a cluster with {@code featureVersion} has. */
-    public static int selectCompilerVersion(int featureVersion) {
-        return featureVersion >= FeatureVersion.GUARDED_VIEW_EXPRESSIONS ? COMPILER_VERSION : 3;
     }
 
     /** Returns whether release 0.3.0 started the dataflow, which then continues only until it meets a long value. */

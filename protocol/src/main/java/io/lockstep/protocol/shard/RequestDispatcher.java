@@ -16,7 +16,6 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.async.CoalescingTask;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -247,8 +246,7 @@ final class RequestDispatcher {
                     && follower.nodeId() != nodeId
                     && status.leaderId() != nodeId
                     && ReplicaLocator.listReplicas(cluster, shardId).contains(status.leaderId())
-                    && !network.isReceivingSlowly(status.leaderId())
-                    && cluster.metadata().catalog().featureVersion() >= FeatureVersion.RELAYED_REQUESTS;
+                    && !network.isReceivingSlowly(status.leaderId());
         }
 
         /** Returns whether it is time to find out if the link to a leader that is reached through a relay has returned. */

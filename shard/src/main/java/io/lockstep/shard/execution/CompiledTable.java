@@ -56,18 +56,6 @@ final class CompiledTable {
             }
         }
 
-        /** Returns whether {@code childRow} has trailing spaces that its parent's key lacks. */
-        boolean isPadded(PackedRow childRow) {
-            for (int position = 0; position < columns.length; position++) {
-                if (trimsColumn(position)
-                        && childRow.decodeField(columns[position]) instanceof String text
-                        && text.endsWith(" ")) {
-                    return true;
-                }
-            }
-            return false;
-        }
-
         private boolean trimsColumn(int position) {
             return definition.ignoresTrailingSpaces(position, child.definition, parent.definition);
         }

@@ -38,7 +38,7 @@ public final class Execution implements RowTask {
     private RemoteReferences remoteReferences = new RemoteReferences(context);
     private int shardId;
     private int shardCount;
-    private int featureVersion;
+
     private Operation.@Nullable Execute operation;
     private List<CompiledPlan> plans = List.of();
     private @Nullable WriteSet writeSet;
@@ -61,7 +61,6 @@ public final class Execution implements RowTask {
     public void start(
             int shardId,
             int shardCount,
-            int featureVersion,
             Operation.Execute operation,
             List<CompiledPlan> plans,
             WriteSet writeSet,
@@ -69,7 +68,7 @@ public final class Execution implements RowTask {
         checkState(this.operation == null, "the execution has not been cleared");
         this.shardId = shardId;
         this.shardCount = shardCount;
-        this.featureVersion = featureVersion;
+
         this.operation = operation;
         this.plans = plans;
         this.writeSet = writeSet;
@@ -222,10 +221,6 @@ public final class Execution implements RowTask {
 
     int shardId() {
         return shardId;
-    }
-
-    int getFeatureVersion() {
-        return featureVersion;
     }
 
     int shardCount() {

@@ -6,7 +6,6 @@ import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.shard.change.RowKey;
 import io.lockstep.shard.execution.CompiledTable.Reference;
 import io.lockstep.shard.execution.DeferredActions.Kind;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.storage.PackedRow;
@@ -134,9 +133,7 @@ final class RowWriter {
         long position = getActions().getPosition(actionIndex);
         RowChangeCursor change = execution.writeSet().readChange(position);
         PackedRow child = context.relatedRow.fields().wrap(change.bytes(), change.afterOffset(), change.afterLength());
-        if (execution.getFeatureVersion() < FeatureVersion.PADDED_CHILDREN && reference.isPadded(child)) {
-            return true;
-        }
+
         int parentShardId = reference.isLocal() ? context.shardId() : context.computeParentShardId(reference, child);
         RowKey parentKey = context.scratchKey;
         reference.computeParentKey(parentShardId, child, parentKey);

@@ -150,7 +150,6 @@ final class TransactionStep {
         execution.start(
                 context.shardId,
                 context.services.cluster.metadata().shardCount(),
-                context.services.cluster.metadata().catalog().featureVersion(),
                 operation,
                 plans,
                 transaction.writeSet,

@@ -58,7 +58,7 @@ final class Analysis {
         this.session = session;
         relations = new RelationResolver(catalog, systemViews);
         parameterTypes = new ArrayList<>(declaredTypes);
-        factory = new ExpressionFactory(session, catalog.featureVersion(), this::setParameterType);
+        factory = new ExpressionFactory(session, this::setParameterType);
     }
 
     Catalog getCatalog() {

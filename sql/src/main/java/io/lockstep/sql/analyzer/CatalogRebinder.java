@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Binds the definitions of a stored catalog under a later {@link FeatureVersion}. One that no longer binds becomes an
+ * Binds the definitions of a stored catalog under the latest {@link FeatureVersion}. One that no longer binds becomes an
  * {@link InvalidDefinition}, so the result has every relation of the input.
  */
 public final class CatalogRebinder {
@@ -33,32 +33,32 @@ public final class CatalogRebinder {
     private final TimeZoneSearch timeZones = new TimeZoneSearch();
     private final Map<Integer, View> reboundViews = new HashMap<>();
 
-    private CatalogRebinder(Catalog stored, int version, Consumer<Plan> viewValidator) {
+    private CatalogRebinder(Catalog stored, Consumer<Plan> viewValidator) {
         this.storedVersion = stored.featureVersion();
-        this.stored = stored.withFeatureVersion(version);
+        this.stored = stored.withFeatureVersion(FeatureVersion.LATEST);
         this.viewValidator = viewValidator;
     }
 
     /** Parses every definition, so it must not run on an event loop. {@code viewValidator} refuses unmaintainable plans. */
-    public static Catalog rebindCatalog(Catalog stored, int version, Consumer<Plan> viewValidator) {
-        if (stored.featureVersion() >= version) {
+    public static Catalog rebindCatalog(Catalog stored, Consumer<Plan> viewValidator) {
+        if (stored.featureVersion() >= FeatureVersion.LATEST) {
             return stored;
         }
-        return rebindSubset(stored, stored, version, viewValidator)
+        return rebindSubset(stored, stored, viewValidator)
                 .withTableLocks(stored.tableLocks().stream()
-                        .map(lock -> rebindUndo(stored, lock, version, viewValidator))
+                        .map(lock -> rebindUndo(stored, lock, viewValidator))
                         .toList());
     }
 
     /** Rebinds the definitions of {@code subset}, which may refer to other relations of {@code stored}. */
-    public static Catalog rebindSubset(Catalog stored, Catalog subset, int version, Consumer<Plan> viewValidator) {
+    private static Catalog rebindSubset(Catalog stored, Catalog subset, Consumer<Plan> viewValidator) {
         List<CatalogObject> definitions = ImmutableList.copyOf(Iterables.concat(subset.tables(), subset.views()));
-        CatalogRebinder rebinder = new CatalogRebinder(stored.withDefinitions(definitions), version, viewValidator);
+        CatalogRebinder rebinder = new CatalogRebinder(stored.withDefinitions(definitions), viewValidator);
         return subset.withDefinitions(definitions.stream()
                         .map(rebinder::rebindRelation)
                         .filter(rebound -> !rebound.equals(subset.findRelation(rebound.id())))
                         .toList())
-                .withFeatureVersion(version);
+                .withFeatureVersion(FeatureVersion.LATEST);
     }
 
     static String describeFailure(String definition, Throwable cause) {
@@ -66,7 +66,7 @@ public final class CatalogRebinder {
                 + (cause instanceof SqlException refusal ? refusal.error().message() : cause.toString());
     }
 
-    private static TableLock rebindUndo(Catalog stored, TableLock lock, int version, Consumer<Plan> viewValidator) {
+    private static TableLock rebindUndo(Catalog stored, TableLock lock, Consumer<Plan> viewValidator) {
         UndoRecord undo = lock.undo();
         return undo == null
                 ? lock
@@ -75,8 +75,7 @@ public final class CatalogRebinder {
                         lock.nodeId(),
                         lock.incarnation(),
                         lock.tableIds(),
-                        new UndoRecord(
-                                undo.changedIds(), rebindSubset(stored, undo.originals(), version, viewValidator)),
+                        new UndoRecord(undo.changedIds(), rebindSubset(stored, undo.originals(), viewValidator)),
                         lock.pinnedIds(),
                         lock.reservedNames(),
                         lock.cascadingTableIds(),
@@ -97,7 +96,7 @@ public final class CatalogRebinder {
         }
         View view = stored.getView(viewId);
         try {
-            rebound = new ViewRebinder(stored, storedVersion, view, this::rebindView, timeZones).bindText();
+            rebound = new ViewRebinder(stored, view, this::rebindView, timeZones).bindText();
             viewValidator.accept(rebound.plan());
             for (Index index : stored.getIndexes(viewId)) {
                 KeyTypes.requireCanonical(

@@ -132,12 +132,7 @@ final class DdlBinder {
                 .map(column -> ResultColumn.of(column.name(), TableBinder.requireStorable(column.type())))
                 .toList();
         return new View(
-                id,
-                create.name().name(),
-                columns,
-                Optimizer.optimizeView(query.plan(), catalog.featureVersion()),
-                create.sql(),
-                create.isFlat());
+                id, create.name().name(), columns, Optimizer.optimizeView(query.plan()), create.sql(), create.isFlat());
     }
 
     private Command bindCreateIndex(DdlSyntax.CreateIndex create) {

@@ -3,7 +3,6 @@ package io.lockstep.sql.analyzer;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
@@ -232,7 +231,6 @@ final class FromBinder {
     private boolean showsRightColumn(FromItem.Joined join, List<Expression> pair, List<Expression> unified) {
         SqlType type = unified.getFirst().type();
         return join.type() == FromItem.JoinType.INNER
-                && analysis.getCatalog().featureVersion() >= FeatureVersion.CORRECTED_BINDING
                 && !type.hasUniqueRepresentation()
                 && !pair.getFirst().type().equals(type)
                 && pair.getLast().type().equals(type);

@@ -3,7 +3,6 @@ package io.lockstep.sql.analyzer;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.ComparisonOperator;
@@ -104,12 +103,11 @@ final class ModificationBinder {
     }
 
     /**
-     * An earlier version's {@link RowRecheck} skips a changed row silently, and a plan that finds its rows one by one cannot move
+     * A plan that finds its rows one by one cannot move
      * them to another shard key value. For many rows, it would also become a bulk write, which commits in parts.
      */
     private boolean selectsBranchesOnGateway() {
-        return analysis.getCatalog().featureVersion() >= FeatureVersion.CONCURRENT_UPDATE_ERROR
-                && table.primaryKey().stream().allMatch(this::isFixedByFilter)
+        return table.primaryKey().stream().allMatch(this::isFixedByFilter)
                 && assignments.stream()
                         .noneMatch(assignment -> table.primaryKey().contains(assignment.column()))
                 && Stream.concat(Stream.of(where), assignments.stream().map(WritePlan.Assignment::value))

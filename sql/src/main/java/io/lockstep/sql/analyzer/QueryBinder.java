@@ -3,7 +3,6 @@ package io.lockstep.sql.analyzer;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionFactory;
@@ -123,9 +122,7 @@ final class QueryBinder {
     private Plan planCommonTable(QuerySyntax.NamedQuery syntax, Plan definition, @Nullable CommonTable usage) {
         boolean isMaterialized = syntax.materialization() == QuerySyntax.Materialization.ALWAYS;
         if (analysis.bindsView()) {
-            return isMaterialized && analysis.getCatalog().featureVersion() >= FeatureVersion.GUARDED_VIEW_EXPRESSIONS
-                    ? Plan.Materialize.createUnshared(definition)
-                    : definition;
+            return isMaterialized ? Plan.Materialize.createUnshared(definition) : definition;
         }
         Plan plan = definition;
         if (usage != null && usage.isRepeated()) {
@@ -192,7 +189,7 @@ final class QueryBinder {
                     SqlState.SYNTAX_ERROR,
                     "each " + operation.operator() + " query must have the same number of columns");
         }
-        if (left.columns().isEmpty() && analysis.getCatalog().featureVersion() >= FeatureVersion.CORRECTED_BINDING) {
+        if (left.columns().isEmpty()) {
             // Grouping without keys would give a row for no input.
             Plan rows = combineOperands(operation, selectConstant(left), selectConstant(right))
                     .plan();

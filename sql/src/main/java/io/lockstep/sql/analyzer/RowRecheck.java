@@ -1,6 +1,5 @@
 package io.lockstep.sql.analyzer;
 
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
@@ -72,10 +71,7 @@ final class RowRecheck {
                 .<Expression>map(column -> new Expression.Not(analysis.getFactory()
                         .createIsDistinct(castToText(column), castToText(hoister.addParameter(column)))))
                 .toList());
-        // An older shard cannot raise the error, so it skips the row.
-        return analysis.getCatalog().featureVersion() < FeatureVersion.CONCURRENT_UPDATE_ERROR
-                ? isUnchanged
-                : analysis.getFactory().createCall("lockstep.require_unchanged", List.of(isUnchanged));
+        return analysis.getFactory().createCall("lockstep.require_unchanged", List.of(isUnchanged));
     }
 
     /** Not every type has equality, and equal values such as 1.0 and 1.00 can give different results. */

@@ -3,7 +3,6 @@ package io.lockstep.sql.analyzer;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
@@ -191,9 +190,8 @@ final class SelectBinder {
             return -1;
         }
         // COLLATE makes the name an expression, which reads the input column.
-        if (name.hasCollation()
-                && analysis.getCatalog().featureVersion() >= FeatureVersion.CORRECTED_BINDING
-                && scope.findLocalColumn(name) != null) {
+        if (name.hasCollation() && scope.findLocalColumn(name) != null) {
+
             return -1;
         }
         List<Integer> matches = IntStream.range(0, count)

@@ -7,7 +7,6 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.ExpressionSource;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.RelationKind;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
@@ -194,7 +193,7 @@ final class TableBinder {
                         ? widened
                         : widened.withDefault(convertDefault(defaultValue, widened), widened.identity()));
         Catalog catalog = analysis.getCatalog();
-        if (isWiderInteger && catalog.featureVersion() >= FeatureVersion.CORRECTED_BINDING) {
+        if (isWiderInteger) {
             TableRebinder rebinder = new TableRebinder(catalog, catalog.featureVersion(), new TimeZoneSearch());
             Table table = draft.toTable();
             draft.checks.replaceAll(check -> rebinder.widenCheck(table, check));

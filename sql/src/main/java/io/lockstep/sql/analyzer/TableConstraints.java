@@ -9,7 +9,6 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.ExpressionSource;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
@@ -255,9 +254,7 @@ final class TableConstraints {
     }
 
     private Plan trimColumns(Plan childKeys, ForeignKey key, Table child, Table parent) {
-        if (analysis.getCatalog().featureVersion() < FeatureVersion.PADDED_CHILDREN) {
-            return childKeys;
-        }
+
         List<Expression> values = new ArrayList<>();
         for (Expression column : Plans.getColumnReferences(childKeys)) {
             values.add(

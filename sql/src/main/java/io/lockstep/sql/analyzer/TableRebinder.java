@@ -8,7 +8,6 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.ExpressionSource;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.InvalidDefinition;
 import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.SqlSemantics;
@@ -31,8 +30,11 @@ import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Binds the checks and defaults of a stored table under the feature version of a catalog. */
+/** Binds the checks and defaults of a stored table as this release would. */
 final class TableRebinder {
+    /** The feature version from which stored expressions have the corrections of {@link #correctCast}. */
+    private static final int CORRECTED_CASTS_VERSION = 2;
+
     private final Catalog catalog;
     private final int storedVersion;
     private final TimeZoneSearch timeZones;
@@ -45,10 +47,7 @@ final class TableRebinder {
 
     Table rebindTable(Table table) {
         TableDraft draft = new TableDraft(table);
-        draft.checks.replaceAll(check -> rebindCheck(table, check));
-        if (catalog.featureVersion() >= FeatureVersion.CORRECTED_BINDING) {
-            draft.checks.replaceAll(check -> widenCheck(table, check));
-        }
+        draft.checks.replaceAll(check -> widenCheck(table, rebindCheck(table, check)));
         draft.columns.replaceAll(column -> rebindDefault(table, column));
         return draft.toTable();
     }
@@ -152,7 +151,7 @@ final class TableRebinder {
         }
         try {
             Expression rebound = source == null
-                    ? Expressions.rewrite(stored, node -> correctCast(resolveFunction(node)))
+                    ? Expressions.rewrite(stored, this::rebindNode)
                     : timeZones.bindLike(
                             stored,
                             context -> binder.apply(
@@ -167,6 +166,11 @@ final class TableRebinder {
         }
     }
 
+    private Expression rebindNode(Expression node) {
+        Expression resolved = resolveFunction(node);
+        return storedVersion < CORRECTED_CASTS_VERSION ? correctCast(resolved) : resolved;
+    }
+
     /** Without its text, an expression keeps its casts and overloads, and gets the current implementations. */
     private Expression resolveFunction(Expression node) {
         if (!(node instanceof Expression.Call call)) {
@@ -175,7 +179,7 @@ final class TableRebinder {
         // Release 0.3.0 appended a revision number to some signatures.
         String signature = call.function().substring(0, call.function().lastIndexOf(')') + 1);
         return new Expression.Call(
-                FunctionRegistry.selectRevision(FunctionRegistry.getBySignature(signature), catalog.featureVersion())
+                FunctionRegistry.selectRevision(FunctionRegistry.getBySignature(signature))
                         .getSignature(),
                 call.arguments(),
                 call.type());
@@ -183,9 +187,7 @@ final class TableRebinder {
 
     /** A cast has no revisions, so the binder adds its correction around it. A cast of a literal is stored as its result. */
     private Expression correctCast(Expression node) {
-        if (catalog.featureVersion() < FeatureVersion.CORRECTED_FUNCTIONS) {
-            return node;
-        }
+
         SqlType type = node.type();
         boolean hasCharLength = type.kind() == TypeKind.BPCHAR && type.typmod() >= 0;
         return switch (node) {

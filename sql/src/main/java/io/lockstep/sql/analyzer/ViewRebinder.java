@@ -46,17 +46,16 @@ final class ViewRebinder {
     private static final int MAX_COLUMN_COUNT_COMBINATIONS = 256;
 
     private final Catalog catalog;
-    private final int storedVersion;
+
     private final View view;
     private final IntFunction<View> reboundViews;
     private final TimeZoneSearch timeZones;
     private final SetMultimap<Integer, Integer> usedColumnsByViewId;
     private final Set<FromItem.Named> relationReferences = new HashSet<>();
 
-    ViewRebinder(
-            Catalog catalog, int storedVersion, View view, IntFunction<View> reboundViews, TimeZoneSearch timeZones) {
+    ViewRebinder(Catalog catalog, View view, IntFunction<View> reboundViews, TimeZoneSearch timeZones) {
         this.catalog = catalog;
-        this.storedVersion = storedVersion;
+
         this.view = view;
         this.reboundViews = reboundViews;
         this.timeZones = timeZones;
@@ -65,7 +64,7 @@ final class ViewRebinder {
 
     /**
      * Hides the last columns of the input views, which may have been added later. Positions such as {@code ORDER BY 4}
-     * depend on that, so it looks for the column counts with which the stored version yields the stored plan.
+     * depend on that, so it looks for the column counts that yield the stored plan.
      */
     View bindText() {
         QuerySyntax query = SqlParser.parseQuery(view.sql());
@@ -97,7 +96,7 @@ final class ViewRebinder {
 
     private boolean reproducesStoredPlan(QuerySyntax query, Catalog original) {
         try {
-            return haveEqualPlans(view, bindQuery(query, original.withFeatureVersion(storedVersion)));
+            return haveEqualPlans(view, bindQuery(query, original));
         } catch (SqlException _) {
             return false;
         }

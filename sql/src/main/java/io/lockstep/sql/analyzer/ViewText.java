@@ -31,8 +31,7 @@ public final class ViewText {
             return view.sql();
         }
         try {
-            ViewRebinder rebinder =
-                    new ViewRebinder(catalog, catalog.featureVersion(), view, catalog::getView, new TimeZoneSearch());
+            ViewRebinder rebinder = new ViewRebinder(catalog, view, catalog::getView, new TimeZoneSearch());
             return SqlText.renameRelations(view.sql(), rebinder.findRelationReferences(), newNamesByOldName);
         } catch (SqlException _) {
             return view.sql();

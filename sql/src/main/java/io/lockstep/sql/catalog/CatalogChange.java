@@ -100,11 +100,11 @@ public sealed interface CatalogChange {
     record Restore(Catalog saved) implements CatalogChange {
         /** Returns the text before the encoded catalog, by which a command shows that it knows {@code featureVersion}. */
         public static String formatPrefix(int featureVersion) {
-            return featureVersion < FeatureVersion.VERSIONED_RESTORE ? "" : featureVersion + ":";
+            return featureVersion + ":";
         }
     }
 
-    /** Raises the {@link FeatureVersion}, and replaces the definitions that bind differently under it. */
+    /** Only in stored builds of earlier releases. Raises the {@link FeatureVersion}, and replaces the definitions that bind differently under it. */
     record Upgrade(int featureVersion, List<Table> tables, List<View> views) implements CatalogChange {}
 
     /** Fails with 40001 unless the catalog still has the version under which the other changes of a batch were bound. */

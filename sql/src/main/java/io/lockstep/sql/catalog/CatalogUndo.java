@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 
 /**
  * Compares catalog versions by what it takes to return to the earlier one. The changes that it derives serve only the tentative
- * changes of gateways of feature version 1; everything else is undone by its {@link UndoRecord}.
+ * changes that feature version 1 stored; everything else is undone by its {@link UndoRecord}.
  */
 public final class CatalogUndo {
     private CatalogUndo() {}

@@ -12,8 +12,8 @@ import java.util.Set;
  */
 public final class SqlSemantics {
     /**
-     * Element i has the names or signatures of the functions whose results changed between the versions i and i + 1. Up
-     * to {@link FeatureVersion#OLDEST} only: later changes give the new implementation a signature of its own.
+     * Element i has the names or signatures of the functions whose results changed between the versions i and i + 1. The
+     * changes of version 2 are absent, because their implementations have signatures of their own.
      */
     private static final ImmutableList<ImmutableSet<String>> CHANGED_FUNCTIONS =
             ImmutableList.of(Identifiers.splitWords("""

@@ -24,10 +24,8 @@ final class CallResolver {
 
     private final TypeCoercer coercer;
 
-    private final int featureVersion;
+    CallResolver(TypeCoercer coercer) {
 
-    CallResolver(TypeCoercer coercer, int featureVersion) {
-        this.featureVersion = featureVersion;
         this.coercer = coercer;
     }
 
@@ -134,7 +132,7 @@ final class CallResolver {
         if (best.size() != 1) {
             throw createResolutionError(name, types, isOperator, !best.isEmpty());
         }
-        ScalarFunction function = FunctionRegistry.selectRevision(best.getFirst(), featureVersion);
+        ScalarFunction function = FunctionRegistry.selectRevision(best.getFirst());
         if (name.equals("array_remove") && function.resultType().kind() == TypeKind.BPCHAR) {
             throw SqlException.unsupported("array_remove on character[]").withHint("Cast the array to text[].");
         }

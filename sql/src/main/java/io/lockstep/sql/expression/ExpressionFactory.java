@@ -3,7 +3,6 @@ package io.lockstep.sql.expression;
 import com.google.common.primitives.Longs;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.function.AggregateFunction;
 import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.function.EvaluationContext;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class ExpressionFactory {
     private final TypeCoercer coercer;
     private final CallResolver calls;
-    private final int featureVersion;
 
     /**
      * Creates a factory for one statement.
@@ -31,10 +29,9 @@ public final class ExpressionFactory {
      * @param context supplies the time zone in which untyped literals are read
      * @param onParameterTyped receives the inferred type and the index of each parameter of type unknown
      */
-    public ExpressionFactory(EvaluationContext context, int featureVersion, ObjIntConsumer<SqlType> onParameterTyped) {
-        coercer = new TypeCoercer(context, featureVersion, onParameterTyped);
-        calls = new CallResolver(coercer, featureVersion);
-        this.featureVersion = featureVersion;
+    public ExpressionFactory(EvaluationContext context, ObjIntConsumer<SqlType> onParameterTyped) {
+        coercer = new TypeCoercer(context, onParameterTyped);
+        calls = new CallResolver(coercer);
     }
 
     /** Returns an integer, bigint or numeric literal, whichever is the first that holds {@code text}. */
@@ -123,7 +120,7 @@ public final class ExpressionFactory {
     /** A comparison has no signature that could carry a revision, so its left operand carries that of jsonb. */
     private Expression coerceLeftOperand(Expression left, SqlType type) {
         Expression operand = coercer.coerceForComparison(left, type);
-        return type.is(TypeKind.JSONB) && featureVersion >= FeatureVersion.LIMITED_JSONB_RESULTS
+        return type.is(TypeKind.JSONB)
                 ? createCall(ComparisonEvaluators.STORED_JSONB_FUNCTION, List.of(operand))
                 : operand;
     }

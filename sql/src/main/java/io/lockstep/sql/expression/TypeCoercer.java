@@ -2,7 +2,6 @@ package io.lockstep.sql.expression;
 
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.function.CastRules;
 import io.lockstep.sql.function.Casts;
@@ -19,12 +18,12 @@ import org.jspecify.annotations.Nullable;
 /** Inserts conversions into expressions, and gives untyped literals and parameters their types. */
 final class TypeCoercer {
     private final EvaluationContext context;
-    private final int featureVersion;
+
     private final ObjIntConsumer<SqlType> onParameterTyped;
 
-    TypeCoercer(EvaluationContext context, int featureVersion, ObjIntConsumer<SqlType> onParameterTyped) {
+    TypeCoercer(EvaluationContext context, ObjIntConsumer<SqlType> onParameterTyped) {
         this.context = context;
-        this.featureVersion = featureVersion;
+
         this.onParameterTyped = onParameterTyped;
     }
 
@@ -55,15 +54,12 @@ final class TypeCoercer {
                     inferred.kind() == target.kind() ? castContext : CastContext.EXPLICIT);
         }
         boolean isExplicit = castContext == CastContext.EXPLICIT;
-        if (isExplicit
-                && target.kind() == TypeKind.BPCHAR
-                && target.typmod() >= 0
-                && featureVersion >= FeatureVersion.CORRECTED_FUNCTIONS) {
+        if (isExplicit && target.kind() == TypeKind.BPCHAR && target.typmod() >= 0) {
             // Truncation can expose trailing spaces, so it precedes the conversion that removes them.
             SqlType truncated = new SqlType(TypeKind.VARCHAR, target.typmod(), target.isArray());
             return createCast(createCast(expression, truncated, true), target, true);
         }
-        if (target.is(TypeKind.NAME) && featureVersion >= FeatureVersion.CORRECTED_FUNCTIONS) {
+        if (target.is(TypeKind.NAME)) {
             // PostgreSQL removes the padding, and converts a boolean by its output function.
             if (source.is(TypeKind.BPCHAR)) {
                 return createCast(createCast(expression, SqlType.TEXT, isExplicit), target, isExplicit);
@@ -78,7 +74,7 @@ final class TypeCoercer {
 
     /** A cast has no signature that could carry a revision, so its operand carries that of the cast from text to an array. */
     private Expression quoteBlankElement(Expression operand, SqlType target) {
-        if (!target.isArray() || featureVersion < FeatureVersion.CORRECTED_FUNCTIONS) {
+        if (!target.isArray()) {
             return operand;
         }
         if (operand instanceof Expression.Literal literal) {

@@ -3,7 +3,6 @@ package io.lockstep.sql.function;
 import com.google.common.base.Strings;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.type.DateTimes;
 import io.lockstep.sql.type.TextBuilder;
 import java.time.LocalDateTime;
@@ -33,7 +32,7 @@ final class DateTimeTemplates {
     private DateTimeTemplates() {}
 
     static void define(FunctionDefinitions functions) {
-        Pattern tokens = functions.getFeatureVersion() >= FeatureVersion.CORRECTED_FUNCTIONS ? CORRECTED_TOKEN : TOKEN;
+        Pattern tokens = functions.getRevision() >= ScalarFunction.CORRECTED_REVISION ? CORRECTED_TOKEN : TOKEN;
         functions.addBinary(
                 "to_char(timestamp, text): text",
                 (Long timestamp, String template) -> formatTimestamp(timestamp, template, tokens));

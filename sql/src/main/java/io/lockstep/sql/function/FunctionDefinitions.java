@@ -19,14 +19,14 @@ final class FunctionDefinitions {
             Maps.uniqueIndex(List.of(TypeKind.values()), TypeKind::catalogName);
 
     private final ImmutableList.Builder<ScalarFunction> functions = ImmutableList.builder();
-    private final int featureVersion;
+    private final int revision;
 
-    FunctionDefinitions(int featureVersion) {
-        this.featureVersion = featureVersion;
+    FunctionDefinitions(int revision) {
+        this.revision = revision;
     }
 
-    int getFeatureVersion() {
-        return featureVersion;
+    int getRevision() {
+        return revision;
     }
 
     <A> void addUnary(String declaration, ScalarFunction.Unary<A> body) {
@@ -71,8 +71,7 @@ final class FunctionDefinitions {
                 .toList();
         SqlType resultType = parseType(declaration.substring(close + 3));
         for (String name : LIST_SPLITTER.split(declaration.substring(0, open))) {
-            functions.add(
-                    new ScalarFunction(name, parameterTypes, resultType, volatility, isStrict, featureVersion, body));
+            functions.add(new ScalarFunction(name, parameterTypes, resultType, volatility, isStrict, revision, body));
         }
     }
 

@@ -8,7 +8,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.List;
 
 /** The built-in scalar functions and operators. An operator's name is its symbol. */
@@ -31,11 +30,10 @@ public final class FunctionRegistry {
         return ImmutableList.copyOf(Iterables.concat(BY_NAME.values(), REVISIONS_BY_NAME.values()));
     }
 
-    /** Returns the implementation of {@code overload} that statements use under {@code featureVersion}. */
-    public static ScalarFunction selectRevision(ScalarFunction overload, int featureVersion) {
+    /** Returns the implementation of {@code overload} that statements use. */
+    public static ScalarFunction selectRevision(ScalarFunction overload) {
         return REVISIONS_BY_NAME.get(overload.name()).reverse().stream()
-                .filter(revision -> revision.featureVersion() <= featureVersion
-                        && revision.parameterTypes().equals(overload.parameterTypes()))
+                .filter(revision -> revision.parameterTypes().equals(overload.parameterTypes()))
                 .findFirst()
                 .orElse(overload);
     }
@@ -49,7 +47,7 @@ public final class FunctionRegistry {
     }
 
     private static ImmutableList<ScalarFunction> createFunctions() {
-        FunctionDefinitions definitions = new FunctionDefinitions(FeatureVersion.OLDEST);
+        FunctionDefinitions definitions = new FunctionDefinitions(ScalarFunction.FIRST_REVISION);
         ArithmeticOperators.define(definitions);
         MathFunctions.define(definitions);
         NumericFunctions.define(definitions);
@@ -66,9 +64,9 @@ public final class FunctionRegistry {
         return definitions.build();
     }
 
-    /** Returns the later implementations of overloads, in the order of their feature versions. */
+    /** Returns the later implementations of overloads, in the order of their revisions. */
     private static ImmutableList<ScalarFunction> createRevisions() {
-        FunctionDefinitions definitions = new FunctionDefinitions(FeatureVersion.CORRECTED_FUNCTIONS);
+        FunctionDefinitions definitions = new FunctionDefinitions(ScalarFunction.CORRECTED_REVISION);
         NumericFunctions.define(definitions);
         RegexFunctions.define(definitions);
         JsonFunctions.define(definitions);

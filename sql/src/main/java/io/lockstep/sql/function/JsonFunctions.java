@@ -10,7 +10,6 @@ import com.google.common.primitives.Ints;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.type.Jsonb;
 import io.lockstep.sql.type.JsonbLimits;
 import io.lockstep.sql.type.SqlType;
@@ -34,15 +33,15 @@ final class JsonFunctions {
 
     private static final long UNITS_PER_CONVERSION = 1000;
 
-    /** Whether these are the implementations of {@link FeatureVersion#LIMITED_JSONB_RESULTS}. */
+    /** Whether these are the implementations of {@link ScalarFunction#CORRECTED_REVISION}. */
     private final boolean limitsResults;
 
-    private JsonFunctions(int featureVersion) {
-        limitsResults = featureVersion >= FeatureVersion.LIMITED_JSONB_RESULTS;
+    private JsonFunctions(int revision) {
+        limitsResults = revision >= ScalarFunction.CORRECTED_REVISION;
     }
 
     static void define(FunctionDefinitions functions) {
-        new JsonFunctions(functions.getFeatureVersion()).addOverloads(functions);
+        new JsonFunctions(functions.getRevision()).addOverloads(functions);
     }
 
     private JsonNode parse(String json) {

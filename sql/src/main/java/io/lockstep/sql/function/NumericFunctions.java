@@ -2,7 +2,6 @@ package io.lockstep.sql.function;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
 import io.lockstep.runtime.work.WorkMeter;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.type.Numerics;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -19,15 +18,15 @@ final class NumericFunctions {
     /** Beyond this exponent, the library's power loses more than its guard digits for a base near 1. */
     private static final BigDecimal MAX_DIRECT_EXPONENT = BigDecimal.valueOf(10_000);
 
-    /** Whether these are the implementations of {@link FeatureVersion#CORRECTED_FUNCTIONS}. */
+    /** Whether these are the implementations of {@link ScalarFunction#CORRECTED_REVISION}. */
     private final boolean isCorrected;
 
-    private NumericFunctions(int featureVersion) {
-        isCorrected = featureVersion >= FeatureVersion.CORRECTED_FUNCTIONS;
+    private NumericFunctions(int revision) {
+        isCorrected = revision >= ScalarFunction.CORRECTED_REVISION;
     }
 
     static void define(FunctionDefinitions functions) {
-        new NumericFunctions(functions.getFeatureVersion()).addOverloads(functions);
+        new NumericFunctions(functions.getRevision()).addOverloads(functions);
     }
 
     private void addOverloads(FunctionDefinitions functions) {

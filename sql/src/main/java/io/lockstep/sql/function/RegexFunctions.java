@@ -3,7 +3,6 @@ package io.lockstep.sql.function;
 import com.google.common.base.CharMatcher;
 import com.google.re2j.Matcher;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.type.TextBuilder;
 import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.sql.type.Values;
@@ -17,15 +16,15 @@ import org.jspecify.annotations.Nullable;
 final class RegexFunctions {
     private static final Pattern GROUP_REFERENCE = Pattern.compile("\\\\[1-9]");
 
-    /** Whether these are the implementations of {@link FeatureVersion#CORRECTED_FUNCTIONS}. */
+    /** Whether these are the implementations of {@link ScalarFunction#CORRECTED_REVISION}. */
     private final boolean isCorrected;
 
-    private RegexFunctions(int featureVersion) {
-        isCorrected = featureVersion >= FeatureVersion.CORRECTED_FUNCTIONS;
+    private RegexFunctions(int revision) {
+        isCorrected = revision >= ScalarFunction.CORRECTED_REVISION;
     }
 
     static void define(FunctionDefinitions functions) {
-        new RegexFunctions(functions.getFeatureVersion()).addOverloads(functions);
+        new RegexFunctions(functions.getRevision()).addOverloads(functions);
     }
 
     private void addOverloads(FunctionDefinitions functions) {

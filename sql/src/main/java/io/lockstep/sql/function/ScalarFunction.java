@@ -1,6 +1,5 @@
 package io.lockstep.sql.function;
 
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -10,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * One overload of a function or operator.
  *
  * @param isStrict whether a null argument gives null without a call of {@code body}
- * @param featureVersion the first {@link FeatureVersion} under which statements bind to this implementation
+ * @param revision the feature version that introduced this implementation. Statements bind to the highest
  */
 public record ScalarFunction(
         String name,
@@ -19,14 +18,16 @@ public record ScalarFunction(
         SqlType resultType,
         Volatility volatility,
         boolean isStrict,
-        int featureVersion,
+        int revision,
         Body body) {
+    public static final int FIRST_REVISION = 1;
+    public static final int CORRECTED_REVISION = 2;
+
     /** Returns the name by which stored expressions refer to this overload, such as {@code round(numeric,int4)}. */
     public String getSignature() {
         return parameterTypes.stream()
                 .map(type -> type.kind().catalogName() + (type.isArray() ? "[]" : ""))
-                .collect(Collectors.joining(
-                        ",", name + "(", featureVersion > FeatureVersion.OLDEST ? ")@" + featureVersion : ")"));
+                .collect(Collectors.joining(",", name + "(", revision > FIRST_REVISION ? ")@" + revision : ")"));
     }
 
     /** An implementation. The fixed-arity forms avoid an argument array. */

@@ -3,7 +3,6 @@ package io.lockstep.sql.function;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import io.lockstep.sql.Identifiers;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;
 
@@ -62,7 +61,7 @@ public final class UnsupportedFunctions {
     }
 
     private static ImmutableList<ScalarFunction> parseOverloads(String declarations) {
-        FunctionDefinitions definitions = new FunctionDefinitions(FeatureVersion.OLDEST);
+        FunctionDefinitions definitions = new FunctionDefinitions(ScalarFunction.FIRST_REVISION);
         declarations.lines().forEach(declaration -> definitions.addImmutable(declaration + ": void", _ -> null));
         return definitions.build();
     }

@@ -1,6 +1,5 @@
 package io.lockstep.sql.plan;
 
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import java.util.List;
@@ -49,12 +48,9 @@ public final class Optimizer {
      * Optimizes the definition of a view. A view is unordered, so a sort remains only below a limit, and there it is
      * made total: every index of the view and every view above it must select the same rows among ties.
      */
-    public static Plan optimizeView(Plan plan, int featureVersion) {
+    public static Plan optimizeView(Plan plan) {
         Plan optimized = optimize(SubqueryDecorrelator.decorrelate(plan));
-        return optimize(normalizeSorts(
-                featureVersion >= FeatureVersion.INHERITED_LIMIT_ORDER
-                        ? InheritedOrder.addSorts(optimized)
-                        : optimized));
+        return optimize(normalizeSorts(InheritedOrder.addSorts(optimized)));
     }
 
     private static Plan normalizeSorts(Plan plan) {

@@ -2,7 +2,6 @@ package io.lockstep.sql.plan;
 
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.catalog.Catalog;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.catalog.View;
@@ -84,9 +83,7 @@ public final class Plans {
             case Plan.ViewScan scan -> {
                 Plan query = expandScans(catalog.getView(scan.viewId()).plan(), catalog);
                 yield new Plan.Project(
-                        catalog.featureVersion() >= FeatureVersion.GUARDED_VIEW_EXPRESSIONS
-                                ? Plan.Materialize.createUnshared(query)
-                                : query,
+                        Plan.Materialize.createUnshared(query),
                         scan.columns().stream()
                                 .map(getColumnReferences(query)::get)
                                 .toList());

@@ -3,11 +3,11 @@ package io.lockstep.sql.analyzer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.ExpressionSource;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.InvalidDefinition;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.View;
@@ -23,10 +23,12 @@ import io.lockstep.sql.plan.PlanPrinter;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.type.SqlType;
 import java.time.ZoneId;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogRebinderTest {
@@ -201,28 +203,9 @@ class CatalogRebinderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "b::char(3) = 'N1'",
-                "'N1 9GU'::char(3) = 'N1'",
-                "(v > 0)::name = 't'",
-                "v * 2 >= 0",
-                "greatest(v, 1) * 2 > 0",
-                "least(v, 2000000001) * 2 > 0",
-                "concat(b, v * 2, v > 0) = 'N1 9GU4000000000t'",
-                "concat_ws('-', b, v * 2) = format('%s-%s', b, v * 2)",
-                "jsonb_build_array(v * 2) ->> 0 = jsonb_build_object(b, v * 2) ->> b",
-                "b <> '' AND coalesce(v, 0) + v BETWEEN 0.5 AND 5000000000"
-            })
-    void upgradeCorrectsACheckWithoutText(String condition) {
-        Catalog released = Catalog.EMPTY.withFeatureVersion(1);
-        for (String sql : List.of(
-                "CREATE TABLE checked (b text PRIMARY KEY, v int, CHECK (" + condition + "))",
-                "ALTER TABLE checked ALTER v TYPE bigint")) {
-            BoundStatement bound =
-                    new Analyzer(released, Map.of(), EvaluationContext.EMPTY).analyze(SqlParser.parse(sql), List.of());
-            released = released.apply(((Command.Ddl) bound.command()).change());
-        }
+    @CsvFileSource(resources = "/version-1-checks.csv", delimiter = ';')
+    void upgradeCorrectsACheckWithoutText(String condition, String encodedCatalog) {
+        Catalog released = decodeCatalog(encodedCatalog);
         TableDraft draft = new TableDraft((Table) released.findRelation("checked"));
         draft.checks.replaceAll(check -> new CheckConstraint(check.name(), check.condition(), null));
 
@@ -232,7 +215,12 @@ class CatalogRebinderTest {
         Evaluator check =
                 ExpressionCompiler.compile(upgraded.checks().getFirst().condition());
         assertThat(check.evaluate(new Object[] {"N1 9GU", 2_000_000_000L}, EvaluationContext.EMPTY))
+                .as(condition)
                 .isEqualTo(true);
+    }
+
+    private static Catalog decodeCatalog(String encoded) {
+        return Codec.of(Catalog.class).decode(Base64.getDecoder().decode(encoded));
     }
 
     private void execute(String script) {
@@ -251,31 +239,18 @@ class CatalogRebinderTest {
     }
 
     private static Catalog rebind(Catalog catalog) {
-        return CatalogRebinder.rebindCatalog(catalog.withFeatureVersion(0), FeatureVersion.LATEST, _ -> {});
+        return CatalogRebinder.rebindCatalog(catalog.withFeatureVersion(0), _ -> {});
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "b ~ 'Y|[Yy]es'",
-                "regexp_replace(b, '', ' ', 'g') = b",
-                "b::char(4) = a",
-                "power(n::numeric, 2) > 1"
-            })
-    void upgradeBindsCorrectedFunctions(String condition) {
-        Catalog released = schema.getCatalog().withFeatureVersion(1);
-        for (String sql : List.of(
-                "CREATE MATERIALIZED VIEW unaffected AS SELECT lower(b) FROM t",
-                "CREATE MATERIALIZED VIEW v AS SELECT id FROM t WHERE " + condition,
-                "CREATE TABLE checked (a char(5), b text, n bigint PRIMARY KEY, CHECK (" + condition + "))")) {
-            BoundStatement bound =
-                    new Analyzer(released, Map.of(), EvaluationContext.EMPTY).analyze(SqlParser.parse(sql), List.of());
-            released = released.apply(((Command.Ddl) bound.command()).change());
-        }
+    @CsvFileSource(resources = "/version-1-functions.csv", delimiter = ';')
+    void upgradeBindsCorrectedFunctions(String condition, String encodedCatalog) {
+        Catalog released = decodeCatalog(encodedCatalog);
 
-        Catalog upgraded = CatalogRebinder.rebindCatalog(released, FeatureVersion.LATEST, _ -> {});
+        Catalog upgraded = CatalogRebinder.rebindCatalog(released, _ -> {});
 
         assertThat(upgraded.listChangedIds(released))
+                .as(condition)
                 .map(id -> upgraded.findRelation(id).name())
                 .containsExactlyInAnyOrder("v", "checked");
     }

@@ -9,15 +9,12 @@ import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
-/** A stored plan must compute the rows that its views already hold. */
 class ArrayCastRevisionTest {
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void blankElementIsKeptFromFeatureVersion2(int featureVersion) {
-        ExpressionFactory factory = new ExpressionFactory(EvaluationContext.EMPTY, featureVersion, (_, _) -> {});
+    @Test
+    void blankElementIsKept() {
+        ExpressionFactory factory = new ExpressionFactory(EvaluationContext.EMPTY, (_, _) -> {});
         String text = " { \u3000 }";
 
         for (Expression operand :
@@ -25,7 +22,7 @@ class ArrayCastRevisionTest {
             Expression cast = factory.coerce(operand, SqlType.TEXT.arrayType(), CastContext.EXPLICIT);
 
             assertThat(ExpressionCompiler.compile(cast).evaluate(new Object[] {text}, EvaluationContext.EMPTY))
-                    .isEqualTo(featureVersion == 1 ? List.of() : List.of("\u3000"));
+                    .isEqualTo(List.of("\u3000"));
         }
     }
 }

@@ -1,9 +1,7 @@
 package io.lockstep.testing.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.ExpressionFactory;
@@ -13,7 +11,6 @@ import io.lockstep.sql.type.SqlType;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -30,7 +27,7 @@ class StoredJsonbTest {
     @ParameterizedTest(name = "{index}")
     @MethodSource("listTemplates")
     void valueCanBeCompared(String template) {
-        ExpressionFactory factory = createFactory(FeatureVersion.LATEST);
+        ExpressionFactory factory = new ExpressionFactory(EvaluationContext.EMPTY, (_, _) -> {});
         List<Expression> tests = List.of(
                 factory.createOperator("=", LEFT, RIGHT),
                 factory.createOperator("@>", LEFT, RIGHT),
@@ -49,21 +46,8 @@ class StoredJsonbTest {
         }
     }
 
-    /** Both releases of a rolling upgrade must compute the same rows of a view. */
-    @Test
-    void comparisonOfFeatureVersion1KeepsItsLimits() {
-        Expression isEqual = createFactory(1).createOperator("=", LEFT, RIGHT);
-
-        assertThatThrownBy(() -> evaluate(isEqual, nestInArrays("1", 1001), "[]"))
-                .hasMessageContaining("invalid input syntax for type json");
-    }
-
     private static String nestInArrays(String json, int depth) {
         return "[".repeat(depth) + json + "]".repeat(depth);
-    }
-
-    private static ExpressionFactory createFactory(int featureVersion) {
-        return new ExpressionFactory(EvaluationContext.EMPTY, featureVersion, (_, _) -> {});
     }
 
     private static @Nullable Object evaluate(Expression test, String left, String right) {

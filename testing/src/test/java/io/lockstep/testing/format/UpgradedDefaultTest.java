@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.analyzer.CatalogRebinder;
 import io.lockstep.sql.catalog.Catalog;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.expression.Evaluator;
@@ -65,7 +64,7 @@ class UpgradedDefaultTest {
 
     private static Table upgradeTable(String encodedCatalog) {
         Catalog stored = Codec.of(Catalog.class).decode(Base64.getMimeDecoder().decode(encodedCatalog));
-        Catalog upgraded = CatalogRebinder.rebindCatalog(stored, FeatureVersion.LATEST, _ -> {});
+        Catalog upgraded = CatalogRebinder.rebindCatalog(stored, _ -> {});
         return requireNonNull(upgraded.findTable("labels"));
     }
 }

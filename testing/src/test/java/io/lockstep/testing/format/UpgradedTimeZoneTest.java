@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lockstep.sql.analyzer.Analyzer;
 import io.lockstep.sql.analyzer.CatalogRebinder;
 import io.lockstep.sql.catalog.Catalog;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.function.EvaluationContext;
@@ -38,7 +37,7 @@ class UpgradedTimeZoneTest {
                     new Analyzer(stored, Map.of(), BERLIN_SESSION).analyze(SqlParser.parse(sql), List.of());
             stored = stored.apply(((Command.Ddl) bound.command()).change());
         }
-        Catalog upgraded = CatalogRebinder.rebindCatalog(stored.withFeatureVersion(0), FeatureVersion.LATEST, _ -> {});
+        Catalog upgraded = CatalogRebinder.rebindCatalog(stored.withFeatureVersion(0), _ -> {});
         assertThat(getOutput(stored, 1)).isEqualTo(getOutput(stored, 3));
 
         assertThat(getOutput(upgraded, 1)).isEqualTo(getOutput(upgraded, 3));

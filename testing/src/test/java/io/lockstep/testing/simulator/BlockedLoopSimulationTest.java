@@ -3,11 +3,9 @@ package io.lockstep.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.cluster.ControllerMessage;
-import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
-import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.runtime.work.LongTask;
 import io.lockstep.runtime.work.TaskOwner;
@@ -15,7 +13,6 @@ import io.lockstep.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -40,18 +37,6 @@ class BlockedLoopSimulationTest extends ScriptedSimulationBase {
 
         assertThat(session.awaitResult()).isEqualTo(expectedResult);
         openSession(GATEWAY_ID).execute("DELETE FROM items WHERE k = 1", "CREATE SEQUENCE later_ids");
-    }
-
-    @Test
-    void nextLeaderHoldsTheRequestUnderFeatureVersion1() {
-        createCluster(4, DEFAULT_SETTINGS, id -> id == GATEWAY_ID ? List.of(Role.GATEWAY) : List.of(Role.values()));
-        cluster.setFeatureVersions(new VersionRange(1, 1));
-        cluster.startNodesAndWait();
-        ScriptedSession session = openSession(GATEWAY_ID);
-        sendBlockingRequest(session, "INSERT INTO items VALUES (1)", /* isStuck= */ true);
-
-        knownBug.expectFailure(DESCRIPTION);
-        assertThat(session.hasResponse()).as(DESCRIPTION).isFalse();
     }
 
     /** Returns the leader whose loop {@code sql} has blocked for 8 s. */

@@ -8,12 +8,10 @@ import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.Address;
-import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.shard.change.StorageKeys;
 import io.lockstep.simulation.SimulatedNetwork;
 import io.lockstep.sql.catalog.CatalogChange;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateStore;
 import io.lockstep.storage.StateStoreFactory;
@@ -287,16 +285,15 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
-    void survivorThatGotRowsButNoMetadataReadsThem(int featureVersion, boolean losesLeaderships) {
-        startWithOneControllerNode(featureVersion);
+    @ValueSource(booleans = {false, true})
+    void survivorThatGotRowsButNoMetadataReadsThem(boolean losesLeaderships) {
+        startWithOneControllerNode();
         ScriptedSession session = openSession(0);
         session.execute("CREATE TABLE orders (id int PRIMARY KEY)", "INSERT INTO orders VALUES (1)");
         simulation.node(2).crash();
         simulation
                 .network()
-                .setInterceptor((sender, destination, message) ->
-                        isFeedBlocked(sender, destination, /* allowsPeers= */ featureVersion == 1) ? null : message);
+                .setInterceptor((sender, destination, message) -> isFeedBlocked(sender, destination) ? null : message);
         runForSeconds(10);
         if (losesLeaderships) {
             isolateNode(DATA_NODE_ID);
@@ -304,9 +301,9 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
             simulation.network().heal();
             runForSeconds(5);
         }
-        // Under feature version 2, it times out if that node leads a shard, and is then undone.
+        // It times out if that node leads a shard, and is then undone.
         boolean hasTimedOut = session.query("TRUNCATE orders").equals("ERROR 08007");
-        boolean isEmptied = !hasTimedOut || featureVersion == 1 || losesLeaderships;
+        boolean isEmptied = !hasTimedOut || losesLeaderships;
         session.execute("INSERT INTO orders VALUES (2)");
         runForSeconds(5);
         String ids = forceRecovery().execute("SELECT id FROM orders ORDER BY id");
@@ -316,9 +313,9 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
 
     /** Without the catalog, the survivor must lack the rows too, whether it leads their shard or follows. */
     @ParameterizedTest
-    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
-    void indexMatchesTheRowsOfASurvivorThatGotNoCatalog(int featureVersion, boolean canFetchCatalog) {
-        startWithOneControllerNode(featureVersion);
+    @ValueSource(booleans = {false, true})
+    void indexMatchesTheRowsOfASurvivorThatGotNoCatalog(boolean canFetchCatalog) {
+        startWithOneControllerNode();
         ScriptedSession session = openSession(0);
         session.execute(
                 "SET lockstep.atomicity = 'per_key'",
@@ -327,7 +324,7 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
                 "INSERT INTO lines SELECT k, 1, 10 FROM generate_series(1, 20) k");
         simulation.node(2).crash();
         simulation.network().setInterceptor((sender, destination, message) -> {
-            boolean isDropped = isFeedBlocked(sender, destination, canFetchCatalog && featureVersion == 1)
+            boolean isDropped = isFeedBlocked(sender, destination)
                     || (!canFetchCatalog && destination.equals(Service.CONTROLLER.addressOn(DATA_NODE_ID)));
             return isDropped ? null : message;
         });
@@ -348,21 +345,6 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
         assertThat(session.queryInt("SELECT sum(v) FROM lines")).isEqualTo(canFetchCatalog ? 400 : 200);
     }
 
-    /** The release of feature version 1 neither updates nor deletes the schema files. */
-    @Test
-    void constraintAddedWhileTheUpgradeWasRolledBackStays() throws IOException {
-        createCluster(4, DEFAULT_SETTINGS, id -> id == DATA_NODE_ID ? DATA_ROLES : List.of(Role.CONTROLLER));
-        cluster.setFeatureVersions(new VersionRange(1, 1));
-        cluster.startNodesAndWait();
-        openSession(DATA_NODE_ID).execute("CREATE TABLE orders (id int PRIMARY KEY, amount int)");
-        moveSchemaFiles("", ".saved");
-        cluster.startNodesAndWait();
-        openSession(DATA_NODE_ID).execute("ALTER TABLE orders ADD CHECK (amount > 0)");
-        moveSchemaFiles(".saved", "");
-
-        assertThat(countChecks(forceRecovery())).isEqualTo(1);
-    }
-
     @Test
     void checkThatWasOnlyBoundAgainStays() {
         startCluster(4, DEFAULT_SETTINGS, id -> id == 2 ? List.of(Role.CONTROLLER) : List.of(Role.values()));
@@ -380,7 +362,7 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
     @ParameterizedTest
     @CsvSource({"UTC, 0", "Asia/Tokyo, 1"})
     void checkWithTheSameTextStaysOnlyInTheSameTimeZone(String timeZone, int expectedCheckCount) {
-        startWithOneControllerNode(FeatureVersion.LATEST);
+        startWithOneControllerNode();
         ScriptedSession session = openSession(0);
         String addCheck = "ALTER TABLE orders ADD CONSTRAINT is_recent CHECK (placed_at >= '2024-01-01')";
         session.execute(
@@ -406,7 +388,11 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
     private ScriptedSession loseTruncateWithoutSchemaFiles() throws IOException {
         startWithStaleController()
                 .execute("TRUNCATE orders", "INSERT INTO orders (amount) SELECT 20 FROM generate_series(1, 5)");
-        moveSchemaFiles("", ".saved");
+        runForSeconds(2);
+        simulation.node(DATA_NODE_ID).kill();
+        for (String path : List.of("cluster/schema", "cluster/schema-changes")) {
+            simulation.node(DATA_NODE_ID).disk().rename(path, path + ".saved");
+        }
         return forceRecovery();
     }
 
@@ -425,20 +411,8 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
         return keys.size();
     }
 
-    private void moveSchemaFiles(String sourceSuffix, String targetSuffix) throws IOException {
-        runForSeconds(2);
-        simulation.node(DATA_NODE_ID).kill();
-        for (String path : List.of("cluster/schema", "cluster/schema-changes")) {
-            simulation.node(DATA_NODE_ID).disk().rename(path + sourceSuffix, path + targetSuffix);
-        }
-    }
-
-    /** Under feature version 1, a node fetches the catalog through the feed of a peer. */
-    private static boolean isFeedBlocked(Address sender, Address destination, boolean allowsPeers) {
-        List<Address> addresses = List.of(sender, destination);
-        boolean isBetweenPeers = addresses.stream()
-                .allMatch(address -> address.equals(Service.CLUSTER_FEED.addressOn(address.nodeId())));
-        return addresses.contains(Service.CLUSTER_FEED.addressOn(DATA_NODE_ID)) && !(allowsPeers && isBetweenPeers);
+    private static boolean isFeedBlocked(Address sender, Address destination) {
+        return List.of(sender, destination).contains(Service.CLUSTER_FEED.addressOn(DATA_NODE_ID));
     }
 
     private static int countChecks(ScriptedSession session) {
@@ -453,15 +427,10 @@ class LostControllerEntriesSimulationTest extends ScriptedSimulationBase {
         return session;
     }
 
-    /** Node 2 has only the controller's role. All nodes support the latest version, as after a rolling restart. */
-    private void startWithOneControllerNode(int featureVersion) {
+    /** Node 2 has only the controller's role.  */
+    private void startWithOneControllerNode() {
         createCluster(4, DEFAULT_SETTINGS, id -> id == 2 ? List.of(Role.CONTROLLER) : List.of(Role.values()));
-        if (featureVersion < FeatureVersion.LATEST) {
-            cluster.setFeatureVersions(new VersionRange(featureVersion, featureVersion));
-            cluster.startNodesAndWait();
-            cluster.nodeIds().forEach(id -> simulation.node(id).kill());
-            cluster.setFeatureVersions(FeatureVersion.SUPPORTED);
-        }
+
         cluster.startNodesAndWait();
     }
 

@@ -8,12 +8,10 @@ import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.Message;
-import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.simulation.SimulatedNetwork;
 import io.lockstep.simulation.SimulatedNode.StorageImage;
 import io.lockstep.sql.catalog.CatalogChange;
-import io.lockstep.sql.catalog.FeatureVersion;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** When nodes 3 to 5, which have all roles except the controller's, may answer, and what a schema change waits for. */
 class ServingLeaseSimulationTest extends ScriptedSimulationBase {
     private static final List<Integer> CONTROLLER_IDS = List.of(0, 1, 2);
-    private static final String UPGRADE = "ALTER SYSTEM SET feature_version = 2";
+
     private static final String READ = "SELECT cents FROM price_list";
     private static final String REFUSAL = "ERROR 57P03";
 
@@ -33,17 +31,14 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
 
     @BeforeEach
     void createView() {
-        startClusterWithView(FeatureVersion.SUPPORTED);
-    }
 
-    private void startClusterWithView(VersionRange featureVersions) {
         createCluster(
                 6,
                 new ClusterSettings(2, 3, 1, 3, 1, 2, 300),
                 id -> CONTROLLER_IDS.contains(id)
                         ? List.of(Role.CONTROLLER, Role.GATEWAY)
                         : List.of(Role.SHARD, Role.PROJECTOR, Role.VIEW, Role.GATEWAY));
-        cluster.setFeatureVersions(featureVersions);
+
         cluster.startNodesAndWait();
         session = openSession(3);
         session.execute(
@@ -285,35 +280,6 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
-    void changesWaitForANodeThatMissedTheUpgrade() {
-        prepareUpgrade();
-        isolateNode(3);
-        ScriptedSession admin = openSession(4);
-        assertThat(admin.query(UPGRADE)).isEqualTo("ERROR 08007");
-        // The next leader of the controller must wait too.
-        CONTROLLER_IDS.forEach(id -> simulation.node(id).kill());
-        CONTROLLER_IDS.forEach(cluster::startNode);
-        isolateNode(3);
-        runForSeconds(15);
-
-        assertChangeWaitsForNode3();
-    }
-
-    @Test
-    void upgradeIsRefusedWhileANodeMayBeCutOff() {
-        prepareUpgrade();
-        isolateNode(3);
-        runForSeconds(5);
-        assertThat(openSession(4).query(UPGRADE)).isEqualTo("ERROR 55000");
-
-        simulation.network().heal();
-        runForSeconds(5);
-        cluster.shutDownNode(3);
-        runForSeconds(10);
-        openSession(4).execute(UPGRADE, "DROP MATERIALIZED VIEW price_list");
-    }
-
-    @Test
     void changeWaitsForANodeWhoseMajorityWasRemoved() {
         addDrainedNodes();
         simulation.network().partition(List.of(3, 6, 7), List.of(0, 1, 2, 4, 5));
@@ -358,17 +324,6 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
         session.execute("ALTER SYSTEM SET drain_node = 5");
         runForSeconds(30);
         session.execute("ALTER SYSTEM SET remove_node = 5");
-
-        assertThat(measureMigration()).isLessThan(Duration.ofMillis(4500));
-    }
-
-    @Test
-    void replacementOfANodeThatMissedTheUpgradeEndsTheWait() {
-        prepareUpgrade();
-        simulation.node(5).kill();
-        assertThat(session.query(UPGRADE)).isEqualTo("ERROR 08007");
-        simulation.replaceNode(5);
-        cluster.startNode(5);
 
         assertThat(measureMigration()).isLessThan(Duration.ofMillis(4500));
     }
@@ -469,22 +424,6 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
         assertChangeWaitsForNode3();
     }
 
-    @Test
-    void replacedProcessThatMissedTheUpgradeRefusesReads() {
-        prepareUpgrade();
-        isolateNode(3);
-        ScriptedSession admin = openSession(4);
-        assertThat(admin.query(UPGRADE)).isEqualTo("ERROR 08007");
-        simulation.replaceNode(3);
-        simulation.network().heal();
-        cluster.startNodesAndWait();
-        admin.execute("DROP MATERIALIZED VIEW price_list");
-        String result = session.query("SELECT count(*) FROM pg_class WHERE relname = 'price_list'");
-
-        knownBug.expectFailure("but was: \"1\"");
-        assertThat(result).isEqualTo(REFUSAL);
-    }
-
     /** Replaces node 5, whose old process keeps running and reaches only node 3. */
     private void replaceNodeBesideNode3(StorageImage image) {
         simulation.network().partition(List.of(3, 5), List.of(0, 1, 2, 4));
@@ -509,15 +448,6 @@ class ServingLeaseSimulationTest extends ScriptedSimulationBase {
         }
         CONTROLLER_IDS.forEach(cluster::startNode);
         runForSeconds(20);
-    }
-
-    private void prepareUpgrade() {
-        startClusterWithView(new VersionRange(1, 1));
-        cluster.setFeatureVersions(FeatureVersion.SUPPORTED);
-        cluster.nodeIds().forEach(id -> simulation.node(id).kill());
-        cluster.startNodesAndWait();
-        session = openSession(3);
-        session.execute(READ);
     }
 
     private void addDrainedNodes() {

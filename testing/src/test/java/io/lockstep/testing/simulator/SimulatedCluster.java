@@ -10,7 +10,6 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.TuningConfig;
-import io.lockstep.runtime.VersionRange;
 import io.lockstep.server.MemoryPlan;
 import io.lockstep.server.Node;
 import io.lockstep.server.NodeConfig;
@@ -51,7 +50,7 @@ public final class SimulatedCluster {
     private final ClusterSettings settings;
     private ReplicationOptions replication;
     private List<Integer> survivingNodeIds = List.of();
-    private VersionRange featureVersions = FeatureVersion.SUPPORTED;
+
     private final long memoryBytes;
     private final TuningConfig tuning;
     private final IntFunction<List<Role>> rolesByNodeId;
@@ -175,7 +174,7 @@ public final class SimulatedCluster {
                 host + ":3",
                 shardLaneCount,
                 /* memoryBytes= */ 0,
-                featureVersions);
+                FeatureVersion.SUPPORTED);
         NodeConfig config = new NodeConfig(
                 descriptor,
                 hasSoleSeed ? List.of(0) : SEED_IDS,
@@ -240,11 +239,6 @@ public final class SimulatedCluster {
     /** Makes later starts pass {@code --surviving-nodes}. */
     void setSurvivingNodeIds(List<Integer> ids) {
         survivingNodeIds = ids;
-    }
-
-    /** Makes later starts announce {@code versions}, as another release would. */
-    void setFeatureVersions(VersionRange versions) {
-        featureVersions = versions;
     }
 
     /** Makes a replacement advertise the address of the machine that it replaces. */

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Role;
-import io.lockstep.runtime.VersionRange;
-import io.lockstep.sql.catalog.FeatureVersion;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,21 +27,6 @@ class ViewDataLimitSimulationTest extends ScriptedSimulationBase {
         createView();
 
         assertRefusedWithoutOutage(sql);
-    }
-
-    @Test
-    void upgradeFailsInsteadOfAnActiveView() {
-        createCluster(3, DEFAULT_SETTINGS, _ -> List.of(Role.values()));
-        cluster.setFeatureVersions(new VersionRange(1, 1));
-        cluster.startNodesAndWait();
-        cluster.setFeatureVersions(FeatureVersion.SUPPORTED);
-        cluster.nodeIds().forEach(id -> simulation.node(id).kill());
-        cluster.startNodesAndWait();
-        session = openSession(0);
-        createView();
-
-        assertRefusedWithoutOutage("ALTER SYSTEM SET feature_version = 2");
-        session.execute("DROP MATERIALIZED VIEW bodies", "ALTER SYSTEM SET feature_version = 2");
     }
 
     @Test

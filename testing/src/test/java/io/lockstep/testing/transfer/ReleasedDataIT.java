@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.Relations;
 import io.lockstep.testing.process.TestCluster;
@@ -25,13 +24,14 @@ class ReleasedDataIT {
     private static final Path RELEASES = Commands.PROJECT_ROOT.resolve("testing/src/test/resources/releases");
     private static final String RELEASE_WITH_DEFINITIONS = "0.3.0-from-0.2.0";
     private static final String VERSION_1_RELEASE = "feature-version-1";
+    private static final String VERSION_2_RELEASE = "feature-version-2";
     private static final List<String> RELATIONS = List.of("authors", "books", "author_totals", "catalogue", "dearest");
 
     @TempDir
     Path directory;
 
     static List<String> listReleases() {
-        return List.of("0.3.0-from-0.1.0", RELEASE_WITH_DEFINITIONS, "0.3.0", VERSION_1_RELEASE);
+        return List.of("0.3.0-from-0.1.0", RELEASE_WITH_DEFINITIONS, "0.3.0", VERSION_1_RELEASE, VERSION_2_RELEASE);
     }
 
     @ParameterizedTest
@@ -45,21 +45,23 @@ class ReleasedDataIT {
             extractRelease(release, cluster.directory());
             List<Path> blockFiles = listViewBlockFiles(cluster.directory());
             cluster.startStoppedNodes();
-            assertContents(cluster, release);
-            // A replica that cannot read its checkpoint deletes these files, and recomputes the same rows.
-            blockFiles.forEach(file -> assertThat(file).exists());
-            cluster.execute(
-                    "CREATE TABLE units (k int, code char(3), PRIMARY KEY (k, code))",
-                    "CREATE TABLE goods (k int PRIMARY KEY, code text, FOREIGN KEY (k, code) REFERENCES units)",
-                    "INSERT INTO units VALUES (1, 'kg')");
-            String insertPaddedChild = "INSERT INTO goods VALUES (1, 'kg ')";
-            assertThatThrownBy(() -> cluster.execute(insertPaddedChild)).hasMessageContaining("violates foreign key");
-            cluster.execute("ALTER SYSTEM SET feature_version = " + FeatureVersion.LATEST, insertPaddedChild);
-            if (release.equals(VERSION_1_RELEASE)) {
+
+            if (hasFeatureVersion(release)) {
                 String token =
                         Files.readString(cluster.directory().resolve("token")).strip();
                 cluster.execute("SET lockstep.session = '" + token + "'", "TABLE catalogue");
             }
+
+            assertContents(cluster, release);
+            // A replica that cannot read its checkpoint deletes these files, and recomputes the same rows.
+            blockFiles.stream()
+                    .filter(file -> !isRebuilt(release, file))
+                    .forEach(file -> assertThat(file).exists());
+            cluster.execute(
+                    "CREATE TABLE units (k int, code char(3), PRIMARY KEY (k, code))",
+                    "CREATE TABLE goods (k int PRIMARY KEY, code text, FOREIGN KEY (k, code) REFERENCES units)",
+                    "INSERT INTO units VALUES (1, 'kg')",
+                    "INSERT INTO goods VALUES (1, 'kg ')");
             assertViewsAreCorrected(cluster, release);
         }
     }
@@ -78,6 +80,17 @@ class ReleasedDataIT {
             assertContents(cluster, release);
             assertViewsAreCorrected(cluster, release);
         }
+    }
+
+    /** The upgrade corrects the views agreements and shares, whose dataflows have the ids 7 and 8. */
+    private static boolean isRebuilt(String release, Path blockFile) {
+        return release.equals(VERSION_1_RELEASE)
+                && (blockFile.getParent().endsWith("7-0")
+                        || blockFile.getParent().endsWith("8-0"));
+    }
+
+    private static boolean hasFeatureVersion(String release) {
+        return List.of(VERSION_1_RELEASE, VERSION_2_RELEASE).contains(release);
     }
 
     private static void extractRelease(String release, Path target) {
@@ -148,15 +161,11 @@ class ReleasedDataIT {
                 }
             }
         }
-        // A view of version-1.sql cannot be read before feature version 2.
-        if (!release.equals(VERSION_1_RELEASE)) {
-            Commands.runLockstep("verify", "--url", cluster.getUrl(0)).requireSuccess();
-        }
     }
 
-    /** Checks the views of version-1.sql, and verifies all views under the latest feature version. */
+    /** Checks the views of version-1.sql, and verifies all views. */
     private static void assertViewsAreCorrected(TestCluster cluster, String release) throws Exception {
-        if (release.equals(VERSION_1_RELEASE)) {
+        if (hasFeatureVersion(release)) {
             try (Connection connection = cluster.connect(0)) {
                 assertThat(Relations.copySortedRows(connection, "agreements")).containsExactly("1\tt");
                 assertThat(Relations.copySortedRows(connection, "shares")).containsExactly("1\t\\N");

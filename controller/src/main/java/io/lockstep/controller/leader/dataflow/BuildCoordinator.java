@@ -94,7 +94,7 @@ public final class BuildCoordinator {
         if (change instanceof CatalogChange.RevertProvisional(UUID ownerId)) {
             cancelProvisionalBuilds(ownerId);
         } else if (change instanceof CatalogChange.UnlockTables(UUID ownerId)) {
-            resolveBuildsBeforeUnlock(ownerId);
+            cancelBuildsBeforeUnlock(ownerId);
         } else if (change instanceof CatalogChange.PrepareProvisional preparation) {
             checkNotReverting(preparation.ownerId());
         } else if (change instanceof CatalogChange.Provisional provisional
@@ -112,9 +112,7 @@ public final class BuildCoordinator {
             checkBuildLimit();
             limits.checkChange(change, next);
         }
-        if (!next.listChangedIds(catalog).isEmpty()) {
-            abortUpgrade();
-        }
+
         metadata.setCatalog(catalog.reserveIds(next.nextId() - catalog.nextId()));
         // From now on, the change is ordered before a rename of a relation that it only reads.
         advanceBuild(
@@ -335,29 +333,7 @@ public final class BuildCoordinator {
     }
 
     private Catalog computeNextCatalog(Build build) {
-        Catalog changed = build.applyTo(metadata.catalog());
-        if (build.change() instanceof CatalogChange.Provisional provisional) {
-            // The lock would prevent the removal of a constraint whose check fails.
-            TableLock lock = requireNonNull(
-                    changed.findProvisionalLock(provisional.lock().ownerId()));
-            if (uncommitted.recordStore().list(ControllerRecord.TentativeChange.class).stream()
-                    .anyMatch(tentative -> lock.tableIds().stream().anyMatch(tentative::altersTable))) {
-                throw new SqlException(TableLock.CONFLICT);
-            }
-        }
-        if (build.change() instanceof CatalogChange.Upgrade upgrade) {
-            // A node may have gone down, or returned to the previous release, meanwhile.
-            FeatureUpgrades.checkNodeSupport(metadata.current(), upgrade.featureVersion());
-        }
-        return changed;
-    }
-
-    private void abortUpgrade() {
-        for (Build build : uncommitted.recordStore().list(Build.class)) {
-            if (build.change() instanceof CatalogChange.Upgrade) {
-                abort(build.key(), FeatureUpgrades.INTERRUPTED);
-            }
-        }
+        return build.applyTo(metadata.catalog());
     }
 
     /** A rollback that waits for its dataflows has already found that the transaction has no commit point. */
@@ -381,12 +357,10 @@ public final class BuildCoordinator {
         }
     }
 
-    /** Once others may write, an undo would discard their rows, and a pending change would take a lock that nobody releases. */
-    private void resolveBuildsBeforeUnlock(UUID ownerId) {
+    /** A pending change would take a lock that nobody releases. */
+    private void cancelBuildsBeforeUnlock(UUID ownerId) {
         for (Build build : uncommitted.recordStore().list(Build.class)) {
-            if (build.isRollback() && ChangePreconditions.requireLock(ownerId).equals(build.preconditions())) {
-                restoreDefinitions(build, _ -> true);
-            } else if (build.change() instanceof CatalogChange.Batch batch && UndoValidator.isOwnedBy(batch, ownerId)) {
+            if (build.change() instanceof CatalogChange.Batch batch && UndoValidator.isOwnedBy(batch, ownerId)) {
                 cancel(build.key());
             }
         }
@@ -476,12 +450,7 @@ public final class BuildCoordinator {
         if (build != null) {
             build.dataflowIds().forEach(metadata::removeDataflow);
         }
-        // Once the outcome is evicted, a remaining record would be reverted as if the change had taken effect.
-        ControllerRecord.TentativeChange tentative =
-                uncommitted.recordStore().find(ControllerRecord.TentativeChange.class, requestId);
-        if (tentative != null) {
-            uncommitted.remove(tentative);
-        }
+
         finish(new Outcome(requestId, 0, error, null));
     }
 

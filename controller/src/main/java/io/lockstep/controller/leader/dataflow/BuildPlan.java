@@ -47,10 +47,7 @@ record BuildPlan(
             relationIds.add(DataflowSpec.getRelationId(next, id));
         }
         next.listDerivedViews(changedIds).forEach(view -> relationIds.add(view.id()));
-        if (next.featureVersion() != current.featureVersion()) {
-            // The same definition may compile to another plan or layout.
-            next.views().forEach(view -> relationIds.add(view.id()));
-        }
+
         return relationIds;
     }
 }

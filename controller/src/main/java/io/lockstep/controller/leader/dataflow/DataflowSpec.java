@@ -19,13 +19,7 @@ import java.util.List;
 
 /** What a catalog requires a dataflow to compute. The components are those of {@link DataflowDefinition}. */
 public record DataflowSpec(
-        int relationId,
-        String relationName,
-        int indexId,
-        Plan plan,
-        List<SortKey> keys,
-        boolean flat,
-        int compilerVersion) {
+        int relationId, String relationName, int indexId, Plan plan, List<SortKey> keys, boolean flat) {
     private static final List<SortKey> IMPLICIT_KEYS = List.of(SortKey.ascending(0));
 
     /** Returns the declared indexes of a table or valid view, or the implicit index of a view without any. */
@@ -60,7 +54,7 @@ public record DataflowSpec(
 
     private static DataflowSpec create(Catalog catalog, int relationId, int indexId, List<SortKey> keys) {
         View view = catalog.findView(relationId);
-        int compilerVersion = DataflowDefinition.selectCompilerVersion(catalog.featureVersion());
+
         if (view == null) {
             Table table = catalog.getTable(relationId);
             Plan plan = Plans.scanTable(table);
@@ -72,17 +66,11 @@ public record DataflowSpec(
                                 .map(Plans.getColumnReferences(plan)::get)
                                 .toList());
             }
-            return new DataflowSpec(relationId, table.name(), indexId, plan, keys, true, compilerVersion);
+            return new DataflowSpec(relationId, table.name(), indexId, plan, keys, true);
         }
         boolean flat = view.isFlat() || indexId == DataflowDefinition.CHANGE_FEED_INDEX_ID;
         return new DataflowSpec(
-                relationId,
-                view.name(),
-                indexId,
-                Plans.inlineViews(Plans.scanView(view), catalog),
-                keys,
-                flat,
-                compilerVersion);
+                relationId, view.name(), indexId, Plans.inlineViews(Plans.scanView(view), catalog), keys, flat);
     }
 
     /** Turns a planner defect into a failed statement; once committed, the dataflow would stop all its nodes. */
@@ -102,7 +90,7 @@ public record DataflowSpec(
         return definition.indexId() == indexId
                 && (definition.flat() ? needsFlatLayout() : !flat)
                 && Arrays.equals(Plans.computeFingerprint(definition.plan()), Plans.computeFingerprint(plan))
-                && definition.hasLayoutOf(compilerVersion);
+                && definition.hasLayoutOf(DataflowDefinition.COMPILER_VERSION);
     }
 
     DataflowDefinition createDefinition(long dataflowId, Cut startCut, int projectorPartitions, int viewPartitions) {
@@ -116,8 +104,7 @@ public record DataflowSpec(
                 needsFlatLayout(),
                 startCut,
                 projectorPartitions,
-                viewPartitions,
-                compilerVersion);
+                viewPartitions);
     }
 
     private boolean needsFlatLayout() {

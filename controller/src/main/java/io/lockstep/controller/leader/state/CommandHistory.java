@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.lockstep.controller.state.ControllerRecord;
 import io.lockstep.controller.state.ControllerRecord.CommandClient;
 import io.lockstep.controller.state.ControllerRecord.Outcome;
-import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +37,7 @@ public final class CommandHistory {
 
     /** Starts to track the sender of {@code requestId}, which runs in the registered process of {@code nodeId}. */
     public void registerClient(int nodeId, UUID requestId) {
-        if (uncommitted.metadata().catalog().featureVersion() < FeatureVersion.EVICTED_REQUESTS
-                || findClient(requestId) != null) {
+        if (findClient(requestId) != null) {
             return;
         }
         long incarnation =

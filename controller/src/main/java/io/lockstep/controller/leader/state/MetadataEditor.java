@@ -15,7 +15,6 @@ import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogDelta;
-import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -93,9 +92,7 @@ public final class MetadataEditor {
     }
 
     public void setCatalog(Catalog value) {
-        if (FeatureVersion.introducesLeases(catalog.featureVersion(), value.featureVersion())) {
-            List.copyOf(nodes.values()).forEach(node -> putNode(node.withLeaseExceptions(true, 0)));
-        }
+
         changedRelationIds.addAll(value.listChangedIds(catalog));
         catalog = value;
         markChanged();
@@ -106,12 +103,10 @@ public final class MetadataEditor {
      * replacement. With a successor it counts twice, because the successor's vote for the same node id must not count.
      */
     public void retireProcess(ClusterNode retired, boolean hasSuccessor) {
-        if (retired.hasRole(Role.SHARD)
-                && !retired.isStopped()
-                && catalog.featureVersion() >= FeatureVersion.SERVING_LEASES) {
+        if (retired.hasRole(Role.SHARD) && !retired.isStopped()) {
             for (ClusterNode node : List.copyOf(nodes.values())) {
-                putNode(node.withLeaseExceptions(
-                        node.isLeaseExempt(), node.retiredVoteCount() + (hasSuccessor ? 2 : 1)));
+                putNode(node.withLease(
+                        node.lease().withRetiredVoteCount(node.lease().retiredVoteCount() + (hasSuccessor ? 2 : 1))));
             }
         }
     }

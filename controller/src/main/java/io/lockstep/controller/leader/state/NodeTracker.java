@@ -8,6 +8,7 @@ import io.lockstep.controller.feed.NodeStatus;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterNode.Liveness;
+import io.lockstep.protocol.cluster.LeaseState;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
@@ -126,10 +127,10 @@ public final class NodeTracker {
             metadata.retireProcess(existing, /* hasSuccessor= */ true);
         }
         boolean isNew = descriptor.roles().contains(Role.SHARD)
-                && (existing == null || existing.isNew() || !existing.hasRole(Role.SHARD));
+                && (existing == null || existing.lease().isNewVoter() || !existing.hasRole(Role.SHARD));
         metadata.putNode(new ClusterNode(
                         descriptor, join.incarnation(), Liveness.RECOVERING, existing != null && existing.draining())
-                .withNew(isNew));
+                .withLease(LeaseState.INITIAL.withNewVoter(isNew)));
         observations.remove(descriptor.nodeId());
         return true;
     }

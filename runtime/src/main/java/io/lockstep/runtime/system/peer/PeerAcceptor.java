@@ -18,7 +18,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.FixedLengthFrameDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.util.Arrays;
-import java.util.Objects;
 
 /** The acceptor's side of the handshake in {@link PeerProtocol}. It then hands over to a {@link PeerReceiver}. */
 final class PeerAcceptor extends SimpleChannelInboundHandler<ByteBuf> {
@@ -63,8 +62,10 @@ final class PeerAcceptor extends SimpleChannelInboundHandler<ByteBuf> {
         checkArgument(preamble.readInt() == PeerProtocol.MAGIC, "it is not a Lockstep node");
         VersionRange offered = PeerProtocol.readVersions(preamble);
         version = offered.findHighestCommon(settings.versions())
-                .orElseThrow(() -> new IllegalArgumentException("its peer protocol version is %s, but this node's is %s"
-                        .formatted(offered, settings.versions())));
+                .orElseThrow(() -> new IllegalArgumentException(
+                        ("its peer protocol version is %s, but this node's is %s. These releases cannot run in one cluster:"
+                                        + " stop every node, and start them all with the newer release")
+                                .formatted(offered, settings.versions())));
         SystemEventLoop loop = network.loop(preamble.readUnsignedByte());
         boolean usesTls = preamble.readBoolean();
         checkArgument(usesTls || (Sockets.isLoopback(channel) && !settings.tlsOnLoopback()), "it does not use TLS");
@@ -109,7 +110,7 @@ final class PeerAcceptor extends SimpleChannelInboundHandler<ByteBuf> {
         // A refused dialer gets the reply too, because it may have to stop.
         byte[] reply = createReply(hello, transcript.dialerId());
         Sockets.send(channel, PeerProtocol.createFrame(channel.alloc(), reply, 0, reply.length));
-        Introduction introduction = Objects.requireNonNullElse(transcript.introduction(), Introduction.NONE);
+        Introduction introduction = transcript.introduction();
         boolean isAtKnownAddress = transcript.dialerAddress().equals(network.findPeerAddress(transcript.dialerId()));
         if (!network.tryAdmitPeer(
                 channel, transcript.dialerId(), transcript.dialerAddress(), introduction, isAtKnownAddress)) {
@@ -124,9 +125,7 @@ final class PeerAcceptor extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private byte[] createReply(Hello hello, int dialerId) {
-        if (version < PeerProtocol.INTRODUCTION_VERSION) {
-            return hello.signAsAcceptor(settings.secret(), new byte[0]);
-        }
+
         byte[] introduction =
                 PeerProtocol.INTRODUCTION_CODEC.encode(network.getAdmission().createIntroduction(dialerId));
         return PeerProtocol.WELCOME_CODEC.encode(

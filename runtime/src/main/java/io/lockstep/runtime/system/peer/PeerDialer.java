@@ -26,7 +26,7 @@ final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
     private final int lane;
     private final Runnable onAuthenticated;
     private boolean usesTls;
-    private int version;
+
     private @Nullable Hello hello;
 
     PeerDialer(PeerNetwork network, int peerId, String peerAddress, int lane, Runnable onAuthenticated) {
@@ -59,10 +59,7 @@ final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void authenticate(ChannelHandlerContext context, Hello sentHello, byte[] reply) {
-        boolean hasIntroduction = version >= PeerProtocol.INTRODUCTION_VERSION;
-        PeerProtocol.Welcome welcome = hasIntroduction
-                ? PeerProtocol.WELCOME_CODEC.decode(reply)
-                : new PeerProtocol.Welcome(new byte[0], reply);
+        PeerProtocol.Welcome welcome = PeerProtocol.WELCOME_CODEC.decode(reply);
         if (!MessageDigest.isEqual(
                 welcome.proof(), sentHello.signAsAcceptor(settings.secret(), welcome.introduction()))) {
             LOG.warn(
@@ -72,8 +69,7 @@ final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
             Sockets.close(context.channel());
             return;
         }
-        Introduction introduction =
-                hasIntroduction ? PeerProtocol.INTRODUCTION_CODEC.decode(welcome.introduction()) : Introduction.NONE;
+        Introduction introduction = PeerProtocol.INTRODUCTION_CODEC.decode(welcome.introduction());
         if (network.tryAdmitPeer(context.channel(), peerId, peerAddress, introduction, /* isAtKnownAddress= */ true)) {
             context.pipeline().replace(this, null, new PeerReceiver(network, peerId));
             context.pipeline().remove(LengthFieldBasedFrameDecoder.class);
@@ -83,7 +79,7 @@ final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void sendHello(ChannelHandlerContext context, ByteBuf challenge) {
         // The acceptor reports a peer without a common version, and sends it no challenge.
-        version = PeerProtocol.readVersions(challenge)
+        int version = PeerProtocol.readVersions(challenge)
                 .findHighestCommon(settings.versions())
                 .orElseThrow();
         byte[] acceptorNonce = ByteBufUtil.getBytes(challenge);

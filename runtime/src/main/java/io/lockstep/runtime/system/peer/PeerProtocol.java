@@ -17,7 +17,6 @@ import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The byte layout of a peer connection. The acceptor sends no message before it has received one.
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * acceptor: lowest and highest version, nonce
  * ... TLS starts here, if flagged. All later data is in frames: length (int), content.
  * dialer:   {@link Hello}
- * acceptor: its proof; from version 5 on, within a {@link Welcome}
+ * acceptor: {@link Welcome}
  * both:     frames of (destination lane and endpoint, source lane and endpoint, message)*
  * </pre>
  *
@@ -38,8 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerProtocol {
     static final int MAGIC = 0x4C4B5350;
-    static final VersionRange VERSIONS = new VersionRange(4, 5);
-    static final int INTRODUCTION_VERSION = 5;
+    static final VersionRange VERSIONS = new VersionRange(6, 6);
     static final int PREAMBLE_BYTES = 8;
     static final int ATTACHMENT_HEADER_BYTES = Integer.BYTES + 1;
     static final int NONCE_BYTES = 16;
@@ -66,7 +64,7 @@ final class PeerProtocol {
             int acceptorId,
             byte[] acceptorNonce,
             int version,
-            @Nullable Introduction introduction) {}
+            Introduction introduction) {}
 
     /** Holds the {@link Transcript} as it was signed, because the acceptor's release may encode it differently. */
     record Hello(byte[] transcript, byte[] proof) {
