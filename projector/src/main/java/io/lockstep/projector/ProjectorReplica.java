@@ -6,6 +6,7 @@ import io.lockstep.projector.compiler.DataflowCompiler;
 import io.lockstep.projector.stage.StageId;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.cluster.FanOutProgress;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
@@ -78,10 +79,14 @@ final class ProjectorReplica {
         long scannedRowCount = 0;
         long totalRowCount = 0;
         SqlError failure = startFailure;
+        FanOutProgress fanOut = FanOutProgress.NONE;
         for (StageReplica stage : stages) {
             StageReplica.Status status = stage.status();
             appliedCut = Math.min(appliedCut, status.getCompletedCut());
             durableCut = Math.min(durableCut, status.durableCut());
+            if (status.stage() != null) {
+                fanOut = fanOut.combine(status.stage().getFanOutProgress());
+            }
             if (status.tables() != null) {
                 scannedRowCount += status.tables().getScannedRowCount();
                 totalRowCount += status.tables().estimateTotalRowCount();
@@ -99,7 +104,8 @@ final class ProjectorReplica {
                 failure,
                 /* readCost= */ 0,
                 /* hasRowErrors= */ false,
-                ReplicaProgress.NO_PIN);
+                ReplicaProgress.NO_PIN,
+                fanOut);
     }
 
     private long toReportedCut(long cut) {

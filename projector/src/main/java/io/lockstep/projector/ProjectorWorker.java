@@ -59,7 +59,6 @@ final class ProjectorWorker {
 
     private static final long DELETION_POLL_NANOS = MILLISECONDS.toNanos(10);
     private static final long DISK_SPACE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
-    private static final long OUTPUT_RETENTION_BYTES = 2L << 30;
 
     /** What the workers of a node share. {@code dirtyBudgetBytes} applies to each of them. */
     record Resources(
@@ -186,7 +185,7 @@ final class ProjectorWorker {
                         cache,
                         publisher,
                         scheduler,
-                        OUTPUT_RETENTION_BYTES,
+                        resources.memory().outputRetentionBytes(),
                         maxValueBytes,
                         () -> usableDiskBytes),
                 new ShardInputs(

@@ -224,7 +224,7 @@ final class StageReplica implements OperatorResources {
             stage = new Stage(
                     id,
                     compiled.depth(),
-                    startCut.number(),
+                    definition,
                     compiled.routing().apply(id.partition()),
                     services.stages(),
                     this::onFailure);

@@ -55,9 +55,14 @@ final class ProjectorFixture {
 
     private static final int MIN_SHARD_COUNT = 4;
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
     /** A dataflow and the models of its view partitions. */
     record MaintainedView(String query, Plan plan, List<ViewModel> partitions) {
+        boolean hasApplied(long cut) {
+            return partitions.stream().allMatch(partition -> partition.appliedCut() >= cut);
+        }
+
         long countChanges() {
             return partitions.stream().mapToLong(ViewModel::changeCount).sum();
         }
@@ -70,6 +75,7 @@ final class ProjectorFixture {
     final List<MemoryPool> pools = new ArrayList<>();
 
     int compilerVersion = DataflowDefinition.COMPILER_VERSION;
+    int fanOutBudgetRows;
     ReplicaAdmission admission = ReplicaAdmission.UNRESTRICTED;
     UnaryOperator<StateStoreFactory> storeDecorator = UnaryOperator.identity();
     private final NodeRuntime driver;
@@ -127,7 +133,8 @@ final class ProjectorFixture {
                         createPool("spilled_pages"),
                         createPool("scan_pages"),
                         createPool("wide_scan_pages"),
-                        createPool("merged_changes")));
+                        createPool("merged_changes")),
+                TuningConfig.DEFAULT.outputRetentionBytes());
     }
 
     private MemoryPool createPool(String name) {
@@ -154,7 +161,8 @@ final class ProjectorFixture {
                 cluster.latestCut(),
                 projectorPartitions,
                 viewPartitions,
-                compilerVersion);
+                compilerVersion,
+                fanOutBudgetRows);
         var dataflow = new Dataflow(
                 definition,
                 IntStream.range(0, projectorPartitions)
@@ -196,6 +204,38 @@ final class ProjectorFixture {
 
     void closeMergedSpan() {
         updateMergedCuts(cuts -> cuts.closeAt(cluster.latestCut().number()));
+    }
+
+    /** Does what the controller does for a stage that waits to defer a fan-out, and returns whether there was one. */
+    boolean announceBacklogSpan() {
+        for (Supplier<List<ReplicaProgress>> source : progressSources.values()) {
+            for (ReplicaProgress replica : source.get()) {
+                Dataflow dataflow = requireNonNull(dataflows.get(replica.dataflowId()));
+                long deferredCut = replica.fanOut().deferredCut();
+                if (deferredCut != ReplicaProgress.NO_CUT
+                        && dataflow.mergedCuts().findSpan(deferredCut) == null
+                        && views.get((int) dataflow.id() - 1).hasApplied(deferredCut - 1)) {
+                    MergedCuts spans = dataflow.mergedCuts()
+                            .addBacklogSpan(deferredCut, cluster.latestCut().number() + 1);
+                    dataflows.put(dataflow.id(), dataflow.withMergedCuts(spans));
+                    cluster.publishMetadata(createMetadata());
+                    publishCut();
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Announces spans until all views have applied the latest cut, and returns their number. */
+    int resolveDeferredFanOuts() {
+        int spanCount = 0;
+        for (Duration waited = Duration.ZERO; computeLagCuts() > 0; waited = waited.plus(POLL_INTERVAL)) {
+            assertThat(waited).as("the wait for the views").isLessThan(TIMEOUT);
+            simulation.runFor(POLL_INTERVAL);
+            spanCount += announceBacklogSpan() ? 1 : 0;
+        }
+        return spanCount;
     }
 
     void compactMergedSpans() {

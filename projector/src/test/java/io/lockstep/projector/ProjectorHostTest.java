@@ -70,6 +70,38 @@ class ProjectorHostTest {
         });
     }
 
+    @Test
+    void deferredFanOutsStayExactUnderCrashesAndMessageFaults() {
+        SeedRunner.runSeeds(4, seed -> {
+            var fixture = new ProjectorFixture(seed, seed % 2 == 0 ? SMALL_MEMORY_BYTES : LARGE_MEMORY_BYTES);
+            RandomGenerator random = fixture.simulation.random();
+            fixture.fanOutBudgetRows = fixture.simulation.drawElement(List.of(1, 8));
+            int keyCount = random.nextBoolean() ? 20 : 100;
+            changeRandomRows(fixture, keyCount, 2 * keyCount);
+            List<ProjectorFixture.MaintainedView> views = QUERIES.stream()
+                    .map(query ->
+                            fixture.createView(query, random.nextBoolean(), random.nextInt(1, 4), random.nextInt(1, 4)))
+                    .toList();
+            int spanCount = 0;
+            for (int step = 0; step < 8; step++) {
+                for (int cut = 0; cut < 6; cut++) {
+                    changeRandomRows(fixture, keyCount, random.nextInt(keyCount / 2));
+                    fixture.publishCut();
+                    injectRandomFault(fixture);
+                    spanCount += fixture.announceBacklogSpan() ? 1 : 0;
+                }
+                fixture.simulation.network().setConditions(NetworkConditions.HEALTHY);
+                spanCount += fixture.resolveDeferredFanOuts();
+                fixture.assertViewsAreExact();
+                assertThat(views.stream()
+                                .flatMap(view -> view.partitions().stream())
+                                .flatMap(ViewModel::listErrorStates))
+                        .isEmpty();
+            }
+            assertThat(spanCount).isGreaterThan(8);
+        });
+    }
+
     /** A view may resume in the middle of a cut after an upgrade. Other frames need a new compiler version. */
     @Test
     void framesEqualThoseOfTheLastRelease() {

@@ -23,6 +23,7 @@ import java.util.random.RandomGenerator;
  * @param keyListLength the values of one join input or subquery that may select key ranges of another relation
  * @param viewPageEntries the entries that one page of a view read examines, also if they are skipped or invisible
  * @param minWorkBudgetUnits the least work after which a step leaves its event loop; see {@link WorkMeter#varyBudgets}
+ * @param outputRetentionBytes the output that a projector stage keeps for lagging consumers
  */
 public record TuningConfig(
         int blockBufferRows,
@@ -35,7 +36,8 @@ public record TuningConfig(
         int inlineSortRows,
         int keyListLength,
         int viewPageEntries,
-        long minWorkBudgetUnits) {
+        long minWorkBudgetUnits,
+        long outputRetentionBytes) {
     public static final TuningConfig DEFAULT = new TuningConfig(
             /* blockBufferRows= */ 4096,
             /* autocommitBufferRows= */ 256,
@@ -47,7 +49,24 @@ public record TuningConfig(
             /* inlineSortRows= */ 4096,
             /* keyListLength= */ 1000,
             /* viewPageEntries= */ 4096,
-            WorkMeter.BUDGET_UNITS);
+            WorkMeter.BUDGET_UNITS,
+            /* outputRetentionBytes= */ 2L << 30);
+
+    public TuningConfig withOutputRetentionBytes(long byteCount) {
+        return new TuningConfig(
+                blockBufferRows,
+                autocommitBufferRows,
+                bulkBatchBytes,
+                copySliceRows,
+                scanPageBytes,
+                executorPageRows,
+                executorSliceWorkUnits,
+                inlineSortRows,
+                keyListLength,
+                viewPageEntries,
+                minWorkBudgetUnits,
+                byteCount);
+    }
 
     /** Returns sizes that a statement of a few dozen rows exceeds. Equal seeds give equal sizes. */
     public static TuningConfig fromSeed(long seed) {
@@ -64,6 +83,7 @@ public record TuningConfig(
                 /* inlineSortRows= */ random.nextInt(2, 17),
                 /* keyListLength= */ random.nextInt(1, 9),
                 /* viewPageEntries= */ random.nextInt(1, 9),
-                /* minWorkBudgetUnits= */ random.nextInt(1, 65));
+                /* minWorkBudgetUnits= */ random.nextInt(1, 65),
+                /* outputRetentionBytes= */ 1L << random.nextInt(10, 32));
     }
 }

@@ -157,7 +157,8 @@ public final class Node {
                         memory.createPool(MemoryPlan.Pool.PROJECTOR_SPILLED_PAGES),
                         memory.createPool(MemoryPlan.Pool.PROJECTOR_SCAN_PAGES),
                         memory.createPool(MemoryPlan.Pool.PROJECTOR_WIDE_SCAN_PAGES),
-                        memory.createPool(MemoryPlan.Pool.PROJECTOR_MERGED_CHANGES)));
+                        memory.createPool(MemoryPlan.Pool.PROJECTOR_MERGED_CHANGES)),
+                config.tuning().outputRetentionBytes());
     }
 
     private LocalViews startViews(ClusterView cluster, StatusReporter reporter, ReplicaAdmission admission) {

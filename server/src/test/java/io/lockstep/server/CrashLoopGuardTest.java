@@ -74,7 +74,12 @@ class CrashLoopGuardTest {
         int previousCrashCount = crashCount;
 
         cluster.publishViewBacklog(new ViewBacklog(
-                cut.number(), 1, List.of(), Map.of((long) FATAL_INDEX_ID, ReplicaFailures.create("quarantined"))));
+                cut.number(),
+                1,
+                List.of(),
+                Map.of((long) FATAL_INDEX_ID, ReplicaFailures.create("quarantined")),
+                Map.of(),
+                Map.of()));
         runFor(Duration.ofMinutes(5));
 
         assertThat(crashCount).isEqualTo(previousCrashCount);

@@ -141,7 +141,8 @@ final class ViewWriter {
                             replica.failure(),
                             replica.readCost(),
                             replica.hasRowErrors(),
-                            replica.oldestPinnedCut());
+                            replica.oldestPinnedCut(),
+                            replica.fanOut());
                 })
                 .toList();
     }

@@ -14,6 +14,7 @@ import io.lockstep.controller.leader.dataflow.CutMerger;
 import io.lockstep.controller.leader.dataflow.DataflowHealth;
 import io.lockstep.controller.leader.dataflow.DataflowPlacer;
 import io.lockstep.controller.leader.dataflow.DataflowSupervisor;
+import io.lockstep.controller.leader.dataflow.FanOutMonitor;
 import io.lockstep.controller.leader.dataflow.RetentionPolicy;
 import io.lockstep.controller.leader.state.NodeTracker;
 import io.lockstep.controller.leader.state.UncommittedState;
@@ -77,6 +78,7 @@ public final class ControllerLeader {
     private final CommitResolver commitResolver;
     private final DataflowSupervisor supervisor;
     private final RetentionPolicy retention;
+    private final FanOutMonitor fanOutMonitor;
     private final BacklogMonitor backlogMonitor;
     private final CutMerger cutMerger;
     private final CommandExecutor commands;
@@ -105,8 +107,9 @@ public final class ControllerLeader {
         nodes = new NodeTracker(uncommitted.metadata());
         leases = new LeaseTracker(uncommitted, nodes);
         DataflowHealth health = new DataflowHealth(nodes);
-        backlogMonitor = new BacklogMonitor(uncommitted, committed.cuts(), health);
-        cutMerger = new CutMerger(uncommitted, committed.cuts(), health);
+        fanOutMonitor = new FanOutMonitor(uncommitted, nodes, health);
+        backlogMonitor = new BacklogMonitor(uncommitted, committed.cuts(), health, fanOutMonitor);
+        cutMerger = new CutMerger(uncommitted, committed.cuts(), health, fanOutMonitor);
         publisher = new FeedPublisher(
                 endpoint,
                 committed.metadata(),
@@ -270,6 +273,7 @@ public final class ControllerLeader {
     }
 
     private void measureBacklog() {
+        fanOutMonitor.measure();
         backlogMonitor.measure();
         cutMerger.updateSpans();
         uncommitted.recordViewLag(MILLISECONDS.toNanos(backlogMonitor.getCommonLagMillis()));

@@ -2,6 +2,7 @@ package io.lockstep.projector.compiler;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import io.lockstep.projector.operator.FanOutBuffer;
 import io.lockstep.projector.operator.JoinOperator;
 import io.lockstep.projector.operator.KeyEncoder;
 import io.lockstep.projector.operator.MapOperator;
@@ -45,12 +46,14 @@ final class FragmentBuilder {
     private final int partitionCount;
     private final int shardCount;
     private final boolean interleavesUpdates;
+    private final boolean buffersFanOuts;
     private final List<CompiledStage> finishedStages = new ArrayList<>();
 
     FragmentBuilder(DataflowDefinition definition) {
         partitionCount = definition.projectorPartitions();
         shardCount = definition.startCut().shardCount();
         interleavesUpdates = definition.interleavesJoinedUpdates();
+        buffersFanOuts = definition.fanOutBudgetRows() > 0;
     }
 
     List<CompiledStage> finishedStages() {
@@ -189,8 +192,10 @@ final class FragmentBuilder {
                 resources -> new JoinOperator(
                         resources.context(),
                         resources.state(),
-                        createJoinInput(left, leftRows.createOperator(resources), kind != Plan.JoinKind.INNER),
-                        createJoinInput(right, rightRows.createOperator(resources), kind == Plan.JoinKind.FULL),
+                        createJoinInput(
+                                left, leftRows, kind != Plan.JoinKind.INNER, kind == Plan.JoinKind.FULL, resources),
+                        createJoinInput(
+                                right, rightRows, kind == Plan.JoinKind.FULL, kind != Plan.JoinKind.INNER, resources),
                         predicate,
                         interleavesUpdates));
     }
@@ -261,9 +266,20 @@ final class FragmentBuilder {
                 Arrays.copyOfRange(fields, keyCount, fields.length));
     }
 
-    private static JoinOperator.Input createJoinInput(JoinSide side, Operator operator, boolean isPreserved) {
-        return new JoinOperator.Input(
-                operator, Ints.toArray(side.keyColumns()), Ints.toArray(side.storedColumns()), isPreserved);
+    private JoinOperator.Input createJoinInput(
+            JoinSide side, Fragment rows, boolean isPreserved, boolean isNullExtended, OperatorResources resources) {
+        var input = new JoinOperator.Input(
+                rows.createOperator(resources),
+                Ints.toArray(side.keyColumns()),
+                Ints.toArray(side.storedColumns()),
+                isPreserved);
+        return buffersFanOuts
+                ? new JoinOperator.Input(
+                        new FanOutBuffer(resources.context(), resources.state(), input, isNullExtended),
+                        input.keyColumns(),
+                        input.storedColumns(),
+                        isPreserved)
+                : input;
     }
 
     /** Brings the rows that are equal in {@code columns} to one partition. */

@@ -130,6 +130,8 @@ public final class JoinOperator extends Operator {
         buffer.resetAndTrim();
         if (!other.rows().seekFirst()) {
             phase = Phase.STORE_INPUT;
+        } else if (input instanceof FanOutBuffer fanOuts && fanOuts.tryBuffer(other.rows())) {
+            phase = Phase.READ_INPUT;
         } else if (interleavesUpdates && other.rows().getTotalWeight() > 1) {
             first.row = firstRow.copyRow(first.row);
             phase = Phase.READ_SECOND_HALF;
@@ -229,7 +231,14 @@ public final class JoinOperator extends Operator {
     }
 
     private void seekNextCandidate(Side other) {
-        phase = advanceChange() || other.rows().seekNext() ? Phase.JOIN_CANDIDATE : Phase.STORE_INPUT;
+        if (advanceChange()) {
+            phase = Phase.JOIN_CANDIDATE;
+        } else if (other.rows().seekNext()) {
+            context.getFanOutPolicy().countJoinedRow();
+            phase = Phase.JOIN_CANDIDATE;
+        } else {
+            phase = Phase.STORE_INPUT;
+        }
     }
 
     private @Nullable PollResult storeInput(Side side) {

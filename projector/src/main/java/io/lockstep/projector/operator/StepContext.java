@@ -26,6 +26,8 @@ public interface StepContext {
     /** Returns whether this step produces the initial content. */
     boolean isInitialStep();
 
+    FanOutPolicy getFanOutPolicy();
+
     /** Emits a weighted error row in place of a row whose expression failed. */
     void emitError(SqlError error, long weight);
 

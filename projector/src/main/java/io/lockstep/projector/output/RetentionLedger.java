@@ -6,7 +6,8 @@ import java.util.LongSummaryStatistics;
 
 /**
  * The sizes of the output that a stage has stored, by cut. Output is retained until its consumers have checkpointed
- * it, but only within a size limit; a consumer that falls further behind copies a sibling's checkpoint.
+ * it, but only within a size limit; a consumer that falls further behind copies a sibling's checkpoint. Output that no
+ * view replica has applied is never dropped. Instead the stage stops once that fills half of the limit.
  */
 public final class RetentionLedger {
     private static final int MAX_EXTENT_COUNT = 4096;
@@ -34,19 +35,32 @@ public final class RetentionLedger {
         }
     }
 
-    /** Drops what precedes {@code firstNeededCut} or exceeds the limit, and returns the first cut to retain. */
-    public long trim(long firstNeededCut) {
+    /** Returns whether the output after {@code cut} exceeds half of the limit. */
+    public boolean isHalfFullAfter(long cut) {
+        return exceedsShare(cut, 2);
+    }
+
+    /**
+     * Drops what precedes {@code firstNeededCut}, and up to {@code consumedCut} what exceeds the limit. Returns the first
+     * cut to retain.
+     */
+    public long trim(long firstNeededCut, long consumedCut) {
         long firstRetainedCut = firstNeededCut;
-        while (!extents.isEmpty() && (extents.getFirst().lastCut() < firstNeededCut || exceedsLimit())) {
+        while (!extents.isEmpty()
+                && (extents.getFirst().lastCut() < firstNeededCut
+                        || (extents.getFirst().lastCut() <= consumedCut && exceedsShare(Long.MIN_VALUE, 1)))) {
             firstRetainedCut = Math.max(firstRetainedCut, extents.removeFirst().lastCut() + 1);
         }
         return firstRetainedCut;
     }
 
     /** The largest extent is exempt: one cut, such as the initial one, may be as large as the whole view. */
-    private boolean exceedsLimit() {
-        LongSummaryStatistics sizes =
-                extents.stream().mapToLong(Extent::sizeBytes).summaryStatistics();
-        return extents.size() > MAX_EXTENT_COUNT || sizes.getSum() - sizes.getMax() > limitBytes;
+    private boolean exceedsShare(long afterCut, int divisor) {
+        LongSummaryStatistics sizes = extents.stream()
+                .filter(extent -> extent.lastCut() > afterCut)
+                .mapToLong(Extent::sizeBytes)
+                .summaryStatistics();
+        return sizes.getCount() > MAX_EXTENT_COUNT / divisor
+                || (sizes.getCount() > 0 && sizes.getSum() - sizes.getMax() > limitBytes / divisor);
     }
 }

@@ -6,6 +6,7 @@ import io.lockstep.projector.output.OutputLog;
 import io.lockstep.projector.output.RetentionLedger;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StoreUpdate;
+import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,14 @@ final class Checkpointer {
     private final StageOutput output;
     private final StageServices services;
     private final Runnable wakeStage;
+    private final FanOutBudget fanOuts;
     private final RetentionLedger ledger;
+
+    /** The last cut that the view needs no longer, as far as the controller has said. */
+    private long consumedCut;
+
+    private boolean isHalfFull;
+    private boolean isAheadOfView;
     private @Nullable StoreUpdate spill;
     private boolean isWriting;
     private boolean isRequested;
@@ -58,8 +66,11 @@ final class Checkpointer {
             StageCheckpoint checkpoint,
             StageState state,
             StageOutput output,
+            FanOutBudget fanOuts,
+            boolean hasViewReplicas,
             StageServices services,
             Runnable wakeStage) {
+        this.fanOuts = fanOuts;
         this.stageId = stageId;
         this.state = state;
         this.output = output;
@@ -70,6 +81,21 @@ final class Checkpointer {
         writtenCheckpointCut = checkpointCut;
         firstRetainedCut = checkpoint.firstRetainedCut();
         firstNeededCut = firstRetainedCut;
+        consumedCut = hasViewReplicas ? ReplicaProgress.NO_CUT : Long.MAX_VALUE;
+        measureRetainedOutput();
+    }
+
+    /** Returns whether {@link #isAheadOfView} needs the position of the view. */
+    boolean needsConsumedCut() {
+        return isHalfFull && consumedCut != Long.MAX_VALUE;
+    }
+
+    /** Returns whether the view has yet to apply so much output that the stage must not produce more. */
+    boolean isAheadOfView() {
+        if (isAheadOfView) {
+            refreshConsumedCut();
+        }
+        return isAheadOfView;
     }
 
     long writtenCheckpointCut() {
@@ -140,12 +166,19 @@ final class Checkpointer {
     private void startCheckpoint(long completedCut) {
         StoreUpdate update = new StoreUpdate();
         writeOutput(completedCut, update);
-        long retainedCut = ledger.trim(firstNeededCut);
+        refreshConsumedCut();
+        long retainedCut = ledger.trim(firstNeededCut, consumedCut);
+        measureRetainedOutput();
         if (retainedCut > firstRetainedCut) {
             firstRetainedCut = retainedCut;
             output.forEachLog(log -> log.releaseBefore(retainedCut, update));
         }
-        var checkpoint = new StageCheckpoint(completedCut, firstRetainedCut, ledger.getExtents());
+        var checkpoint = new StageCheckpoint(
+                completedCut,
+                firstRetainedCut,
+                ledger.getExtents(),
+                fanOuts.getInitialDebtRows(),
+                fanOuts.isDeferring());
         update.put(stageId.toCheckpointKey(), StageCheckpoint.CODEC.encode(checkpoint));
         checkpointCut = completedCut;
         isRequested = false;
@@ -196,6 +229,21 @@ final class Checkpointer {
     private void writeOutput(long lastCut, StoreUpdate update) {
         ledger.add(lastCut, output.unwrittenBytes());
         output.writeSegments(update);
+        measureRetainedOutput();
+    }
+
+    private void refreshConsumedCut() {
+        long reportedCut =
+                services.cluster().viewBacklog().consumedCuts().getOrDefault(stageId.dataflowId(), consumedCut);
+        if (reportedCut > consumedCut) {
+            consumedCut = reportedCut;
+            measureRetainedOutput();
+        }
+    }
+
+    private void measureRetainedOutput() {
+        isHalfFull = ledger.isHalfFullAfter(Long.MIN_VALUE);
+        isAheadOfView = isHalfFull && ledger.isHalfFullAfter(consumedCut);
     }
 
     private void onWritten() {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import io.lockstep.projector.operator.EncodedChange;
+import io.lockstep.projector.operator.FanOutPolicy;
 import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.projector.operator.UnionOperator;
@@ -14,7 +15,10 @@ import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StoreUpdate;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.cluster.FanOutProgress;
 import io.lockstep.protocol.cluster.MergedCuts;
+import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.MemoryReservation;
@@ -38,6 +42,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     private static final int MAX_WORK_PER_SLICE = 8192;
     private static final int WORK_PER_CLOCK_READ = 32;
     private static final int MAX_BYTES_PER_SLICE = 1 << 20;
+    private static final long VIEW_POLL_NANOS = MILLISECONDS.toNanos(50);
 
     /** Why a slice ended. */
     enum Outcome {
@@ -55,6 +60,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     private final Consumer<Throwable> onFailure;
     private final StageState state;
     private final StageOutput output;
+    private final FanOutBudget fanOuts;
     private final Checkpointer checkpointer;
     private final List<StageInput> inputs = new ArrayList<>();
     private Operator root = new UnionOperator(List.of());
@@ -63,6 +69,8 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     private volatile long completedCut;
 
     private volatile @Nullable IdleGroup idleGroup;
+    private volatile FanOutProgress fanOutProgress = FanOutProgress.NONE;
+    private boolean isViewPollScheduled;
 
     private @Nullable SharedWatermark sharedWatermark;
     private boolean awaitsStream;
@@ -98,11 +106,11 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     private long stepRunningNanos;
     private @Nullable Long computationStartNanos;
 
-    /** Resumes from the stored checkpoint, or starts at {@code startCut} if there is none. */
+    /** Resumes from the stored checkpoint, or starts at the start cut of {@code definition} if there is none. */
     public Stage(
             StageId id,
             int depth,
-            long startCut,
+            DataflowDefinition definition,
             StageOutput.Routing routing,
             StageServices services,
             Consumer<Throwable> onFailure) {
@@ -110,7 +118,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         Dataflow dataflow = services.cluster().metadata().dataflows().get(id.dataflowId());
         this.taskOwner = dataflow == null ? null : new TaskOwner.Index(dataflow.indexId());
         this.depth = depth;
-        this.startCut = startCut;
+        startCut = definition.startCut().number();
         this.services = services;
         this.onFailure = onFailure;
         resultMemory = services.scheduler().getLoop().computationMemory().createReservation();
@@ -121,7 +129,9 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         lastActiveCut = completedCut;
         state = new StageState(services.cache(), id.toStatePrefix(), stored != null);
         output = new StageOutput(id, routing, checkpoint, state, services, onFailure);
-        checkpointer = new Checkpointer(id, checkpoint, state, output, services, this::wake);
+        fanOuts = new FanOutBudget(definition, id, checkpoint, services.cluster(), output);
+        checkpointer = new Checkpointer(
+                id, checkpoint, state, output, fanOuts, !definition.isChangeFeed(), services, this::wake);
     }
 
     public StageState state() {
@@ -135,6 +145,11 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         long groupCut = group == null ? 0 : group.completedCut();
         // The group may have advanced after the stage left it.
         return group != null && group.equals(idleGroup) ? groupCut : completedCut;
+    }
+
+    /** Thread-safe. */
+    public FanOutProgress getFanOutProgress() {
+        return fanOutProgress;
     }
 
     /** Returns the cut of the last checkpoint that the store has, which is durable after its next flush. */
@@ -221,6 +236,11 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     @Override
     public boolean isInitialStep() {
         return completedCut < startCut;
+    }
+
+    @Override
+    public FanOutPolicy getFanOutPolicy() {
+        return fanOuts;
     }
 
     @Override
@@ -314,6 +334,11 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         return awaitsStream;
     }
 
+    /** Returns whether the stage cannot continue before its view has caught up. */
+    boolean awaitsView() {
+        return isViewPollScheduled || fanOuts.getDeferredCut() != ReplicaProgress.NO_CUT;
+    }
+
     boolean sharesWatermark() {
         return sharedWatermark != null;
     }
@@ -394,6 +419,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
                 outcome = Outcome.YIELDED;
             }
             checkpointer.reportPending();
+            publishFanOutProgress();
             wideRows.update(isInStep ? sumHeldBytes() : 0, awaitsInput);
             return outcome;
         } catch (RuntimeException | StackOverflowError e) {
@@ -401,6 +427,19 @@ public final class Stage implements StepContext, SharedWatermark.Member {
             return Outcome.WAITING;
         } finally {
             tracker.replaceOwner(previousOwner);
+        }
+    }
+
+    private void publishFanOutProgress() {
+        if (isInStep) {
+            fanOuts.recordProgress();
+        }
+        FanOutProgress progress = fanOuts.getLargeStep();
+        if (fanOuts.getDeferredCut() != ReplicaProgress.NO_CUT || checkpointer.needsConsumedCut()) {
+            progress = progress.withRequests(fanOuts.getDeferredCut(), checkpointer.needsConsumedCut());
+        }
+        if (!progress.equals(fanOutProgress)) {
+            fanOutProgress = progress;
         }
     }
 
@@ -442,6 +481,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
                 awaitsInput = !isSliceOver && !isComputing;
                 return isSliceOver ? Outcome.YIELDED : Outcome.WAITING;
             }
+            fanOuts.finishStep();
             output.completeCuts(stepCut);
             if (isInStep) {
                 lastActiveCut = stepCut;
@@ -459,12 +499,18 @@ public final class Stage implements StepContext, SharedWatermark.Member {
 
     /** Returns false if the input of the next step is incomplete. */
     private boolean startStep(long latestCut, MergedCuts mergedCuts) {
-        stepCut = mergedCuts.roundUp(completedCut + 1);
+        // The view cannot reach a skipped cut, so the stage waits for it only between spans.
+        if (checkpointer.isAheadOfView() && mergedCuts.roundUp(completedCut) == completedCut) {
+            scheduleViewPoll();
+            return false;
+        }
+        stepCut = mergedCuts.findStepEnd(completedCut + 1);
         if (stepCut == MergedCuts.OPEN) {
             return false;
         }
         checkState(
-                stepCut == completedCut + 1 || (!isInitialStep() && mergedCuts.roundUp(completedCut) == completedCut),
+                stepCut == completedCut + 1
+                        || (!isInitialStep() && mergedCuts.findStepEnd(completedCut) == completedCut),
                 "the steps after cut %s are no longer known",
                 completedCut);
         StageInput.Readiness readiness = prepareInputs();
@@ -472,7 +518,8 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         if (awaitsStream || readiness == StageInput.Readiness.UNAVAILABLE || stepCut > latestCut) {
             return false;
         }
-        isInStep = readiness == StageInput.Readiness.CHANGED || isInitialStep();
+        boolean appliesDeferredChanges = fanOuts.startStep(stepCut, isInitialStep(), mergedCuts);
+        isInStep = readiness == StageInput.Readiness.CHANGED || isInitialStep() || appliesDeferredChanges;
         if (isInStep) {
             services.scheduler().getStepTimers().recordStart(depth, stepCut);
         }
@@ -480,6 +527,16 @@ public final class Stage implements StepContext, SharedWatermark.Member {
             output.completeCuts(stepCut - 1);
         }
         return true;
+    }
+
+    private void scheduleViewPoll() {
+        if (!isViewPollScheduled) {
+            isViewPollScheduled = true;
+            services.scheduler().scheduleTask(VIEW_POLL_NANOS, () -> {
+                isViewPollScheduled = false;
+                wake();
+            });
+        }
     }
 
     private StageInput.Readiness prepareInputs() {

@@ -6,8 +6,16 @@ import io.lockstep.storage.StateReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Stored atomically with the operator state at {@code completedCut} and the retained output up to that cut. */
-public record StageCheckpoint(long completedCut, long firstRetainedCut, List<RetentionLedger.Extent> outputExtents) {
+/**
+ * Stored atomically with the operator state at {@code completedCut} and the retained output up to that cut. The last two
+ * components are the state of the {@link FanOutBudget}.
+ */
+public record StageCheckpoint(
+        long completedCut,
+        long firstRetainedCut,
+        List<RetentionLedger.Extent> outputExtents,
+        long initialDebtRows,
+        boolean isDeferring) {
     static final Codec<StageCheckpoint> CODEC = Codec.of(StageCheckpoint.class);
 
     public static @Nullable StageCheckpoint read(StateReader store, StageId stageId) {
@@ -17,6 +25,6 @@ public record StageCheckpoint(long completedCut, long firstRetainedCut, List<Ret
 
     /** Returns the position of a stage that has not run its initial step. */
     static StageCheckpoint createInitial(long startCut) {
-        return new StageCheckpoint(startCut - 1, startCut, List.of());
+        return new StageCheckpoint(startCut - 1, startCut, List.of(), 0, false);
     }
 }

@@ -254,6 +254,10 @@ public final class StageScheduler {
             if (wasInStep && stage.completedCut() == startCut && stage.sharesWatermark()) {
                 progress.evictMember(stage);
             }
+        } else if (stage.awaitsView()) {
+            if (stage.sharesWatermark()) {
+                progress.evictMember(stage);
+            }
         } else if (stage.completedCut() > startCut && !wokenStages.contains(stage)) {
             progress.onCaughtUp(stage);
         }

@@ -67,6 +67,15 @@ final class MultisetNode {
         ByteArrays.setLong(bytes(), record.valueOffset(), weight);
     }
 
+    /** Applies to the root. It is exact for a leaf, and for elements that all have the weight 1. */
+    long estimateElementCount() {
+        if (isLeaf()) {
+            return size();
+        }
+        long nodeCount = ByteArrays.getLong(bytes(), record.valueOffset() + LAST_NODE_ID_OFFSET);
+        return Math.min(getTotalWeight(), nodeCount * MAX_ENTRY_COUNT);
+    }
+
     long allocateNodeId() {
         record.markDirty();
         long nodeId = ByteArrays.getLong(bytes(), record.valueOffset() + LAST_NODE_ID_OFFSET) + 1;

@@ -55,6 +55,11 @@ public final class SortedMultiset {
         return getRoot().getTotalWeight();
     }
 
+    /** Returns the number of distinct elements, roughly if they span several nodes. */
+    public long estimateElementCount() {
+        return getRoot().estimateElementCount();
+    }
+
     public long findWeight(byte[] element, int length) {
         MultisetNode node = getRoot();
         for (int depth = 1; !node.isLeaf(); depth++) {

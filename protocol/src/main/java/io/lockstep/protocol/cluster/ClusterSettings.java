@@ -12,6 +12,7 @@ import java.util.Map;
  * @param viewReplicas replicas of each view partition, or {@link #AUTOMATIC} to use all view nodes
  * @param cutIntervalMillis the interval between cuts under load, or {@link #AUTOMATIC} to derive it from the node count
  * @param historyRetentionSeconds how long cuts stay available to scans and to resumed change feeds
+ * @param fanOutBudgetRows see {@link DataflowDefinition#fanOutBudgetRows}, or {@link #AUTOMATIC}
  */
 public record ClusterSettings(
         int shardCount,
@@ -22,11 +23,15 @@ public record ClusterSettings(
         int projectorReplicas,
         int deadNodeTimeoutSeconds,
         int cutIntervalMillis,
-        int historyRetentionSeconds) {
+        int historyRetentionSeconds,
+        int fanOutBudgetRows) {
     public static final int AUTOMATIC = 0;
     public static final ClusterSettings DEFAULT = new ClusterSettings(64, 3, 1, AUTOMATIC, 1, 2, 300);
 
     private static final int DEFAULT_HISTORY_RETENTION_SECONDS = 60;
+
+    /** A view replica rewrites this many rows in about the time of a round trip through the controller's heartbeats. */
+    private static final int DEFAULT_FAN_OUT_BUDGET_ROWS = 1 << 17;
 
     public ClusterSettings {
         checkRange("shards", shardCount, 1, 1024);
@@ -38,6 +43,7 @@ public record ClusterSettings(
         checkRange("dead_node_timeout_seconds", deadNodeTimeoutSeconds, 1, Integer.MAX_VALUE);
         checkRange("cut_interval_ms", cutIntervalMillis, AUTOMATIC, 1000);
         checkRange("history_retention_seconds", historyRetentionSeconds, 5, 86_400);
+        checkRange("fan_out_budget_rows", fanOutBudgetRows, AUTOMATIC, 1 << 30);
     }
 
     public ClusterSettings(
@@ -57,7 +63,12 @@ public record ClusterSettings(
                 projectorReplicas,
                 deadNodeTimeoutSeconds,
                 AUTOMATIC,
-                DEFAULT_HISTORY_RETENTION_SECONDS);
+                DEFAULT_HISTORY_RETENTION_SECONDS,
+                AUTOMATIC);
+    }
+
+    public int resolveFanOutBudgetRows() {
+        return fanOutBudgetRows == AUTOMATIC ? DEFAULT_FAN_OUT_BUDGET_ROWS : fanOutBudgetRows;
     }
 
     /** Returns these settings with the one that {@code ALTER SYSTEM SET} calls {@code name} replaced. */
@@ -73,7 +84,8 @@ public record ClusterSettings(
         }
         int[] fields = values.values().stream().mapToInt(Integer::intValue).toArray();
         return new ClusterSettings(
-                fields[0], fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7], fields[8]);
+                fields[0], fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7], fields[8],
+                fields[9]);
     }
 
     /** Returns the values by SQL name, in component order. */
@@ -88,6 +100,7 @@ public record ClusterSettings(
         values.put("dead_node_timeout_seconds", deadNodeTimeoutSeconds);
         values.put("cut_interval_ms", cutIntervalMillis);
         values.put("history_retention_seconds", historyRetentionSeconds);
+        values.put("fan_out_budget_rows", fanOutBudgetRows);
         return values;
     }
 

@@ -17,6 +17,8 @@ import java.util.List;
  * @param flat whether lookup joins are forbidden
  * @param startCut the cut of the initial table scan
  * @param compilerVersion the {@link #COMPILER_VERSION} when the dataflow started
+ * @param fanOutBudgetRows how many joined rows a stage may rewrite in a burst before it defers further fan-outs to the end
+ *     of a span of {@link MergedCuts}, or 0 if it never does
  */
 public record DataflowDefinition(
         long id,
@@ -29,7 +31,8 @@ public record DataflowDefinition(
         Cut startCut,
         int projectorPartitions,
         int viewPartitions,
-        int compilerVersion) {
+        int compilerVersion,
+        int fanOutBudgetRows) {
     /** Increases when the same definition compiles to other operators, and so to other state and frames. */
     public static final int COMPILER_VERSION = 4;
 
@@ -38,6 +41,8 @@ public record DataflowDefinition(
 
     /** Marks a dataflow without view replicas, whose output a gateway streams to one session. */
     public static final int CHANGE_FEED_INDEX_ID = 0;
+
+    private static final long LARGE_STEP_BYTES_PER_ROW = 8;
 
     public DataflowDefinition(
             long id,
@@ -61,7 +66,8 @@ public record DataflowDefinition(
                 startCut,
                 projectorPartitions,
                 viewPartitions,
-                COMPILER_VERSION);
+                COMPILER_VERSION,
+                /* fanOutBudgetRows= */ 0);
     }
 
     /** Returns whether release 0.3.0 started the dataflow, which then continues only until it meets a long value. */
@@ -92,6 +98,11 @@ public record DataflowDefinition(
         return version < 4
                 ? IndexLayout.planEagerly(plan, keys, flat, viewPartitions)
                 : IndexLayout.plan(plan, keys, flat, viewPartitions);
+    }
+
+    /** Returns the size from which replicas report a cut's changes in {@link FanOutProgress}. */
+    public long getLargeStepBytes() {
+        return fanOutBudgetRows == 0 ? Long.MAX_VALUE : LARGE_STEP_BYTES_PER_ROW * fanOutBudgetRows;
     }
 
     public boolean isChangeFeed() {

@@ -1,13 +1,15 @@
 package io.lockstep.protocol.cluster;
 
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The spans of cuts that a lagging dataflow computes in one step each. The controller chooses them before their cuts
- * exist, so all replicas agree. The streams attribute a span's changes to its last cut, and its other cuts are skipped:
- * the index cannot be read at them. The answers for a cut are final once the cut is known and its span is closed.
+ * The spans of cuts that a lagging dataflow skips: its index can be read only at the last cut of each. The controller
+ * announces a span before its merged cuts exist, so all replicas compute those in one step. A span may begin with cuts that
+ * existed already, if a stage is waiting to defer a fan-out at the first of them. No view replica has applied such a cut.
  *
  * @param spans ascending and disjoint
  */
@@ -17,8 +19,27 @@ public record MergedCuts(List<Span> spans) {
     /** The last cut of a span whose end the controller has not chosen yet. */
     public static final long OPEN = Long.MAX_VALUE - 1;
 
-    /** The cuts from {@code firstCut} to {@code lastCut}, inclusive. */
-    public record Span(long firstCut, long lastCut) {}
+    /**
+     * The error row that a stream holds while a fan-out is deferred. It keeps a node whose metadata lacks the span from
+     * answering at one of its skipped cuts. Its text is part of the stored format.
+     */
+    public static final SqlError SKIPPED_CUT_ERROR =
+            new SqlError(SqlState.LOCK_NOT_AVAILABLE, "the view skips this cut in order to catch up");
+
+    /**
+     * The cuts from {@code firstCut} to {@code lastCut}, inclusive.
+     *
+     * @param unmergedCutCount the leading cuts that existed before the span, which stages compute one at a time
+     */
+    public record Span(long firstCut, long lastCut, long unmergedCutCount) {
+        public Span(long firstCut, long lastCut) {
+            this(firstCut, lastCut, 0);
+        }
+
+        public long getFirstMergedCut() {
+            return firstCut + unmergedCutCount;
+        }
+    }
 
     /** Returns the span that contains {@code cut}, if there is one. */
     public @Nullable Span findSpan(long cut) {
@@ -41,6 +62,12 @@ public record MergedCuts(List<Span> spans) {
         return span == null ? cut : span.lastCut();
     }
 
+    /** Returns the last cut of the step that computes {@code cut}, or {@link #OPEN}. */
+    public long findStepEnd(long cut) {
+        Span span = findSpan(cut);
+        return span == null || cut < span.getFirstMergedCut() ? cut : span.lastCut();
+    }
+
     /** Returns the last cut up to {@code cut} that is not skipped. */
     public long roundDown(long cut) {
         Span span = findSpan(cut);
@@ -55,8 +82,21 @@ public record MergedCuts(List<Span> spans) {
     /** Ends the open span, or removes it if it would be empty. */
     public MergedCuts closeAt(long lastCut) {
         return new MergedCuts(spans.stream()
-                .map(span -> new Span(span.firstCut(), Math.min(span.lastCut(), lastCut)))
+                .map(span -> new Span(span.firstCut(), Math.min(span.lastCut(), lastCut), span.unmergedCutCount()))
                 .filter(span -> span.firstCut() <= span.lastCut())
+                .toList());
+    }
+
+    /**
+     * Adds a span from the existing cut {@code firstCut}, which follows all closed spans, to the future cut {@code lastCut}.
+     * It includes the open span.
+     */
+    public MergedCuts addBacklogSpan(long firstCut, long lastCut) {
+        Span open = findSpan(OPEN);
+        long firstMergedCut = open == null ? lastCut : open.firstCut();
+        return new MergedCuts(Stream.concat(
+                        spans.stream().filter(span -> span.lastCut() != OPEN),
+                        Stream.of(new Span(firstCut, lastCut, firstMergedCut - firstCut)))
                 .toList());
     }
 

@@ -28,9 +28,37 @@ public record ReplicaProgress(
         @Nullable SqlError failure,
         long readCost,
         boolean hasRowErrors,
-        long oldestPinnedCut) {
+        long oldestPinnedCut,
+        FanOutProgress fanOut) {
     public static final long NO_CUT = -1;
 
     /** Also what a release without {@code oldestPinnedCut} reports. */
     public static final long NO_PIN = 0;
+
+    public ReplicaProgress(
+            long dataflowId,
+            Role role,
+            int partition,
+            long appliedCut,
+            long checkpointCut,
+            long rowsDone,
+            long rowsTotal,
+            @Nullable SqlError failure,
+            long readCost,
+            boolean hasRowErrors,
+            long oldestPinnedCut) {
+        this(
+                dataflowId,
+                role,
+                partition,
+                appliedCut,
+                checkpointCut,
+                rowsDone,
+                rowsTotal,
+                failure,
+                readCost,
+                hasRowErrors,
+                oldestPinnedCut,
+                FanOutProgress.NONE);
+    }
 }

@@ -37,7 +37,7 @@ final class FrameThrottle implements SimulatedNetwork.Interceptor {
         return null;
     }
 
-    private static int countChanges(Message message) {
+    static int countChanges(Message message) {
         int changeCount = 0;
         for (Frame frame : message instanceof StreamMessage.Frames frames ? frames.frames() : List.<Frame>of()) {
             for (ChangeReader reader = new ChangeReader(frame.payload()); reader.next(); ) {

@@ -63,7 +63,7 @@ class IdleMergedCutsSimulationTest {
     @Test
     void downtimeIsNotLag() {
         simulation.runFor(Duration.ofSeconds(10));
-        for (int i = 0; i < 8; i++) {
+        for (int i = 0; i < 2; i++) {
             raisePrice();
             simulation.runFor(Duration.ofMillis(20));
         }

@@ -52,7 +52,7 @@ public final class SimulatedCluster {
     private List<Integer> survivingNodeIds = List.of();
 
     private final long memoryBytes;
-    private final TuningConfig tuning;
+    private TuningConfig tuning;
     private final IntFunction<List<Role>> rolesByNodeId;
     private final Map<Integer, Node> nodes = new HashMap<>();
 
@@ -67,13 +67,14 @@ public final class SimulatedCluster {
                 .boxed()
                 .toList();
         this.settings = new ClusterSettings(
-                /* shardCount= */ random.nextInt(2, 6),
-                /* replicationFactor= */ 3,
-                /* viewPartitions= */ simulation.drawElement(List.of(1, 1, 2, 3)),
-                /* viewReplicas= */ random.nextInt(0, 3),
-                /* projectorPartitions= */ simulation.drawElement(List.of(1, 1, 2, 3)),
-                /* projectorReplicas= */ random.nextInt(1, 3),
-                /* deadNodeTimeoutSeconds= */ simulation.drawElement(List.of(2, 300)));
+                        /* shardCount= */ random.nextInt(2, 6),
+                        /* replicationFactor= */ 3,
+                        /* viewPartitions= */ simulation.drawElement(List.of(1, 1, 2, 3)),
+                        /* viewReplicas= */ random.nextInt(0, 3),
+                        /* projectorPartitions= */ simulation.drawElement(List.of(1, 1, 2, 3)),
+                        /* projectorReplicas= */ random.nextInt(1, 3),
+                        /* deadNodeTimeoutSeconds= */ simulation.drawElement(List.of(2, 300)))
+                .withSetting("fan_out_budget_rows", simulation.drawElement(List.of(ClusterSettings.AUTOMATIC, 1, 8)));
         // The small log is truncated within a run, so that replicas need snapshots and streams lose their input.
         this.replication = ReplicationOptions.forMemoryBudget(simulation.drawElement(List.of(8 << 10, 1 << 20)));
         // The small heap makes every cache evict.
@@ -244,6 +245,11 @@ public final class SimulatedCluster {
     /** Makes a replacement advertise the address of the machine that it replaces. */
     void useStableAddresses() {
         hasStableAddresses = true;
+    }
+
+    /** Applies to later starts. */
+    void setTuning(TuningConfig value) {
+        tuning = value;
     }
 
     /** Makes node 0 the only seed and the only initial node. */

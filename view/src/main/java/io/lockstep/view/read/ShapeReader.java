@@ -75,6 +75,9 @@ final class ShapeReader implements LocalViews.LocalRead {
         try {
             return service.readPage(reader, readable, request, output);
         } catch (SqlException rowError) {
+            if (rowError.error().equals(MergedCuts.SKIPPED_CUT_ERROR)) {
+                return null;
+            }
             throw rowError;
         } catch (RuntimeException failure) {
             service.replicas.reportCorruption(readable.tables(), failure);

@@ -19,12 +19,14 @@ final class CutSizeLimit {
         this.tasks = tasks;
     }
 
-    void addFrame(Frame frame) {
+    /** Returns the size of the frames of its cut so far. */
+    long addFrame(Frame frame) {
         long previousBytes = frame.part() == 0 ? 0 : cutBytes;
         cutBytes = previousBytes + frame.sizeBytes();
         if (cutBytes / CHECK_INTERVAL_BYTES > previousBytes / CHECK_INTERVAL_BYTES) {
             startCheck(frame.cut(), cutBytes);
         }
+        return cutBytes;
     }
 
     private void startCheck(long cut, long byteCount) {

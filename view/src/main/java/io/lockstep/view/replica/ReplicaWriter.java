@@ -1,6 +1,7 @@
 package io.lockstep.view.replica;
 
 import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.cluster.FanOutProgress;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.protocol.stream.StreamPosition;
@@ -61,6 +62,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     /** The next frame. The tables reflect all earlier frames unless {@link #hasPendingChanges}. */
     private StreamPosition nextPosition;
 
+    private FanOutProgress fanOut = FanOutProgress.NONE;
     private boolean hasPendingChanges;
     /** Whether the pending changes are the rest of a batch, and so too many for the event loop. */
     private boolean isBatchUnfinished;
@@ -120,6 +122,10 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         ticksWithoutProgress++;
         ticksWithoutChanges = Math.min(ticksWithoutChanges + 1, MIN_IDLE_TICKS);
         isVacuumDue = true;
+    }
+
+    FanOutProgress getFanOutProgress() {
+        return fanOut;
     }
 
     Checkpointer getCheckpointer() {
@@ -290,7 +296,10 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     private List<Frame> takeFrames(long maxBytes) {
         List<Frame> frames = input.takeFrames(maxBytes);
         for (Frame frame : frames) {
-            cutSizeLimit.addFrame(frame);
+            long cutBytes = cutSizeLimit.addFrame(frame);
+            if (cutBytes >= definition.getLargeStepBytes()) {
+                fanOut = FanOutProgress.ofViewReplica(frame.cut(), cutBytes);
+            }
             checkpointer.addFrame(frame);
             nextPosition = frame.nextPosition();
             ticksWithoutChanges = frame.payload().length > 0 ? 0 : ticksWithoutChanges;

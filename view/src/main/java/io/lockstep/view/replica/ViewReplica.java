@@ -9,6 +9,7 @@ import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.cluster.FanOutProgress;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
@@ -180,7 +181,8 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                 failure,
                 running == null ? 0 : running.getTables().getReadCost(),
                 running != null && running.getTables().storesErrors(),
-                running == null ? ReplicaProgress.NO_PIN : findOldestPinnedCut(running.getTables()));
+                running == null ? ReplicaProgress.NO_PIN : findOldestPinnedCut(running.getTables()),
+                running == null ? FanOutProgress.NONE : running.getFanOutProgress());
     }
 
     private long findOldestPinnedCut(IndexTables tables) {

@@ -1,6 +1,7 @@
 package io.lockstep.view.table;
 
 import com.google.common.base.Ascii;
+import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
@@ -30,6 +31,8 @@ public final class IndexTables {
     /** Handling a request and finding its key cost about as much as encoding this many rows. */
     private static final int ROWS_PER_READ = 20;
 
+    private static final byte[] SKIPPED_CUT_VALUE = ChangeFormat.ERROR_CODEC.encode(MergedCuts.SKIPPED_CUT_ERROR);
+
     /** Whether the replica answers reads. */
     public enum Availability {
         CATCHING_UP,
@@ -52,6 +55,10 @@ public final class IndexTables {
     private volatile long publishedCut = -1;
     private volatile Retention retention;
     private volatile boolean mayHaveErrors;
+
+    /** False if {@link #partitionErrors} can hold only {@link MergedCuts#SKIPPED_CUT_ERROR}. */
+    private volatile boolean mayHaveFailedPartition = true;
+
     private volatile Availability availability = Availability.CATCHING_UP;
 
     /** Restores the tables from {@code manifests}, in the order of {@link #listTables}, with all blocks evicted. Any thread may call it. */
@@ -226,14 +233,17 @@ public final class IndexTables {
         tables.forEach(VersionedTable::releaseLargeBuffers);
     }
 
-    /** Unlike {@link #mayHaveErrors}, this turns false without a new cut, once the last error has been vacuumed. */
+    /** Returns whether an expression has failed for some row. This turns false once the last error has been vacuumed. */
     public boolean storesErrors() {
-        return rangeErrors.getEntryCount() + partitionErrors.getEntryCount() > 0;
+        return rangeErrors.getEntryCount() > 0 || (mayHaveFailedPartition && partitionErrors.getEntryCount() > 0);
     }
 
     /** Makes {@code cut} readable. All its changes have been applied. */
     public void publish(long cut) {
-        mayHaveErrors = storesErrors();
+        mayHaveErrors = rangeErrors.getEntryCount() + partitionErrors.getEntryCount() > 0;
+        if (partitionErrors.getEntryCount() == 0 && mayHaveFailedPartition) {
+            mayHaveFailedPartition = false;
+        }
         publishedCut = cut;
         publicationListeners.forEach(Runnable::run);
     }
@@ -278,8 +288,12 @@ public final class IndexTables {
     private void queueChange(ChangeReader change, long cut) {
         switch (change.channel()) {
             case ChangeFormat.SPINE_CHANNEL -> spine.queueChange(change, cut, 0);
-            case ChangeFormat.ERROR_CHANNEL ->
+            case ChangeFormat.ERROR_CHANNEL -> {
+                if (change.keyLength() == 0 && !Arrays.equals(change.copyValue(), SKIPPED_CUT_VALUE)) {
+                    mayHaveFailedPartition = true;
+                }
                 (change.keyLength() == 0 ? partitionErrors : rangeErrors).queueChange(change, cut, 0);
+            }
             default -> lookups[change.channel() - ChangeFormat.FIRST_LOOKUP_CHANNEL].queueChange(change, cut);
         }
     }

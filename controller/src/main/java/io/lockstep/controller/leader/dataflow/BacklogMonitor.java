@@ -31,6 +31,7 @@ public final class BacklogMonitor {
     private final UncommittedState uncommitted;
     private final CutChain cuts;
     private final DataflowHealth health;
+    private final FanOutMonitor fanOuts;
     private final DataflowWorklist worklist;
 
     /** By dataflow id, the first heartbeat that showed its current applied cut. */
@@ -39,7 +40,8 @@ public final class BacklogMonitor {
     private ViewBacklog backlog = ViewBacklog.EMPTY;
     private long commonLagMillis;
 
-    public BacklogMonitor(UncommittedState uncommitted, CutChain cuts, DataflowHealth health) {
+    public BacklogMonitor(UncommittedState uncommitted, CutChain cuts, DataflowHealth health, FanOutMonitor fanOuts) {
+        this.fanOuts = fanOuts;
         this.uncommitted = uncommitted;
         this.cuts = cuts;
         this.health = health;
@@ -62,7 +64,10 @@ public final class BacklogMonitor {
         for (Dataflow dataflow :
                 worklist.selectDataflows(health.listLaggingDataflows(cuts, MIN_REPORTED_LAG_MILLIS / 2))) {
             DataflowHealth.ViewPosition position = health.findSlowestViewPartition(dataflow);
-            if (position == null || dataflow.state() != Dataflow.State.ACTIVE) {
+            // Neither fewer writes nor rarer cuts would shorten a fan-out.
+            if (position == null
+                    || dataflow.state() != Dataflow.State.ACTIVE
+                    || fanOuts.isDelayedByFanOut(dataflow.id())) {
                 continue;
             }
             DataflowHealth.ViewPosition previous = lastAdvances.getOrDefault(dataflow.id(), position);
@@ -81,7 +86,12 @@ public final class BacklogMonitor {
         lastAdvances = advances;
         commonLagMillis = advances.isEmpty() ? 0 : minLagMillis;
         backlog = new ViewBacklog(
-                cuts.latestCut().number(), uncommitted.loop().wallClockMicros(), entries, collectFailures());
+                cuts.latestCut().number(),
+                uncommitted.loop().wallClockMicros(),
+                entries,
+                collectFailures(),
+                fanOuts.getFanOuts(),
+                fanOuts.getConsumedCuts());
     }
 
     private Map<Long, SqlError> collectFailures() {

@@ -2,22 +2,25 @@ package io.lockstep.controller.leader.dataflow;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Sets;
 import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.MergedCuts;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Lets a dataflow with a flat join catch up. While it lags, new cuts collect in an open span of {@link MergedCuts}, which
- * closes when the dataflow reaches it. A row that changed many times in the span then causes one fan-out.
+ * closes when the dataflow reaches it. A row that changed many times in the span then causes one fan-out. If a stage
+ * waits to defer a fan-out, the span also covers the backlog from that cut on.
  */
 public final class CutMerger {
     private static final Logger LOG = LoggerFactory.getLogger(CutMerger.class);
 
-    /** The default wait timeout: a read at one of the skipped cuts would probably have failed anyway. */
-    private static final long START_LAG_MILLIS = 5000;
+    /** A shorter lag, as after the failover of a projector, is not worth failing the reads that need a skipped cut. */
+    private static final long START_LAG_MILLIS = 1000;
 
     /** Applies to a dataflow that has needed merging within the history retention. */
     private static final long CONTINUATION_LAG_MILLIS = 300;
@@ -26,10 +29,13 @@ public final class CutMerger {
     private final UncommittedState uncommitted;
     private final CutChain committedCuts;
     private final DataflowHealth health;
+    private final FanOutMonitor fanOuts;
     private final DataflowWorklist worklist;
     private final ConditionTimer runningTimer;
 
-    public CutMerger(UncommittedState uncommitted, CutChain committedCuts, DataflowHealth health) {
+    public CutMerger(
+            UncommittedState uncommitted, CutChain committedCuts, DataflowHealth health, FanOutMonitor fanOuts) {
+        this.fanOuts = fanOuts;
         this.uncommitted = uncommitted;
         this.committedCuts = committedCuts;
         this.health = health;
@@ -38,8 +44,9 @@ public final class CutMerger {
     }
 
     public void updateSpans() {
-        for (Dataflow dataflow :
-                worklist.selectDataflows(health.listLaggingDataflows(committedCuts, CONTINUATION_LAG_MILLIS))) {
+        Set<Long> laggingIds = health.listLaggingDataflows(committedCuts, CONTINUATION_LAG_MILLIS);
+        for (Dataflow dataflow : worklist.selectDataflows(
+                Sets.union(laggingIds, fanOuts.getDeferredCuts().keySet()))) {
             MergedCuts updated = dataflow.definition().isChangeFeed() ? MergedCuts.NONE : planSpans(dataflow);
             if (!updated.spans().isEmpty()) {
                 worklist.markUnsettled(dataflow);
@@ -59,10 +66,15 @@ public final class CutMerger {
         long runningNanos = runningTimer.measureHeldNanos(dataflow.id(), position != null || isBuilding);
         MergedCuts merged = dataflow.mergedCuts().compactBefore(findOldestNeededCut(dataflow, retainedCut));
         MergedCuts.Span open = merged.findSpan(MergedCuts.OPEN);
-        if (open != null && appliedCut + 1 < open.firstCut()) {
+        Long deferredCut = fanOuts.getDeferredCuts().get(dataflow.id());
+        if (deferredCut != null && deferredCut <= appliedCut + 1) {
+            latestCut = uncommitted.requireCut();
+            merged = merged.addBacklogSpan(deferredCut, latestCut);
+        } else if (open != null && appliedCut + 1 < open.firstCut()) {
             return merged;
+        } else {
+            merged = merged.closeAt(latestCut);
         }
-        merged = merged.closeAt(latestCut);
         boolean isContinuation = !merged.spans().isEmpty()
                 && merged.spans().getLast().lastCut()
                         >= Math.max(retainedCut + 1, isBuilding ? 0 : dataflow.activeFromCut());

@@ -47,7 +47,12 @@ public final class DataflowPlacer {
                 ? List.of(List.of())
                 : getLiveLayout(Role.VIEW);
         long id = uncommitted.allocateRange(ControllerRecord.Counter.DATAFLOW_IDS, 1, 1);
-        DataflowDefinition definition = spec.createDefinition(id, startCut, projectors.size(), views.size());
+        DataflowDefinition definition = spec.createDefinition(
+                id,
+                startCut,
+                projectors.size(),
+                views.size(),
+                uncommitted.metadata().current().settings().resolveFanOutBudgetRows());
         uncommitted.metadata().putDataflow(new Dataflow(definition, projectors, views, Dataflow.NEVER, Dataflow.NEVER));
         return id;
     }

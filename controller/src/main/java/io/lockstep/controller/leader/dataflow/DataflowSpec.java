@@ -93,7 +93,11 @@ public record DataflowSpec(
                 && definition.hasLayoutOf(DataflowDefinition.COMPILER_VERSION);
     }
 
-    DataflowDefinition createDefinition(long dataflowId, Cut startCut, int projectorPartitions, int viewPartitions) {
+    DataflowDefinition createDefinition(
+            long dataflowId, Cut startCut, int projectorPartitions, int viewPartitions, int fanOutBudgetRows) {
+        boolean defersFanOuts = indexId != DataflowDefinition.CHANGE_FEED_INDEX_ID
+                && IndexLayout.plan(plan, keys, needsFlatLayout(), viewPartitions)
+                        .hasFlatJoin();
         return new DataflowDefinition(
                 dataflowId,
                 relationId,
@@ -104,7 +108,9 @@ public record DataflowSpec(
                 needsFlatLayout(),
                 startCut,
                 projectorPartitions,
-                viewPartitions);
+                viewPartitions,
+                DataflowDefinition.COMPILER_VERSION,
+                defersFanOuts ? fanOutBudgetRows : 0);
     }
 
     private boolean needsFlatLayout() {

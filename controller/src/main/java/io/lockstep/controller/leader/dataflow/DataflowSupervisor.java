@@ -34,6 +34,7 @@ public final class DataflowSupervisor {
     /** How long its live replicas may take to load their state, which costs far less than a rebuild. */
     private static final long UNINITIALIZED_TIMEOUT_NANOS = MINUTES.toNanos(5);
 
+    private final FlatJoinCache flatJoins = new FlatJoinCache();
     private final UncommittedState uncommitted;
     private final MetadataEditor metadata;
     private final BuildCoordinator builds;
@@ -137,7 +138,7 @@ public final class DataflowSupervisor {
         if (partitions.stream().allMatch(partition -> partition.caughtUpCount() > 0)) {
             rebuilds.onReplicasAvailable(dataflow);
         }
-        boolean isOutdated = hasOutdatedPartitionCounts(dataflow.definition());
+        boolean isOutdated = hasOutdatedSettings(dataflow);
         if ((failure == null && !isLost && !isOutdated)
                 || metadata.dataflows().isBeingReplaced(dataflow)
                 || !builds.admitsAutomaticRebuild()) {
@@ -154,14 +155,18 @@ public final class DataflowSupervisor {
             rebuilds.requestRebuild(dataflow, NO_USABLE_REPLICA.message(), AutomaticRebuilds.Cause.ABSENT_REPLICAS);
         } else if (uncommitted.recordStore().list(ControllerRecord.Build.class).isEmpty()) {
             // Repartitioning is not urgent, so it needs memory for only one extra dataflow at a time.
-            rebuilds.requestRebuild(dataflow, "the partition counts changed", AutomaticRebuilds.Cause.PERMANENT);
+            rebuilds.requestRebuild(
+                    dataflow, "its partition counts or its fan-out budget changed", AutomaticRebuilds.Cause.PERMANENT);
         }
     }
 
-    private boolean hasOutdatedPartitionCounts(DataflowDefinition definition) {
+    private boolean hasOutdatedSettings(Dataflow dataflow) {
+        DataflowDefinition definition = dataflow.definition();
         ClusterSettings settings = metadata.current().settings();
         return definition.projectorPartitions() != settings.projectorPartitions()
-                || definition.viewPartitions() != settings.viewPartitions();
+                || definition.viewPartitions() != settings.viewPartitions()
+                || (definition.fanOutBudgetRows() != settings.resolveFanOutBudgetRows()
+                        && flatJoins.hasFlatJoin(dataflow));
     }
 
     /** Returns the result of {@link DataflowHealth#findFailure} once it has lasted for the timeout. */

@@ -27,6 +27,15 @@ final class ReadErrors {
         };
     }
 
+    static SqlError createFanOutRefusal(String viewName, long delayMillis) {
+        return new SqlError(
+                        SqlState.LOCK_NOT_AVAILABLE,
+                        "view \"" + viewName + "\" cannot catch up within lockstep.wait_timeout")
+                .withDetail("It is rewriting the rows of a changed flat column, which will take about " + delayMillis
+                        + " ms more.")
+                .withHint("Retry later, or raise lockstep.wait_timeout.");
+    }
+
     /** Explains {@code error} by the {@code failure} of the view's dataflow. Only an exceeded limit changes its SQLSTATE. */
     static SqlError addCause(SqlError error, String viewName, SqlError failure) {
         return ReplicaFailures.isLimitExceeded(failure)

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.view.Page;
@@ -67,7 +68,7 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable {
             read.countsAsForwarded = true;
             router.addForwardedReads(1);
         }
-        if (dataflow == null || !read.trySend(dataflow)) {
+        if (dataflow == null || read.exceedsTimeout() || !read.trySend(dataflow)) {
             router.timeouts.add(read, 0);
         }
         read.result.setOperation(read);
@@ -92,6 +93,20 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable {
         return timeoutNanos - (router.loop.nowNanos() - startNanos);
     }
 
+    /** Returns whether a fan-out will outlast the timeout. Waiting for it would only occupy the client's connection. */
+    private boolean exceedsTimeout() {
+        long delayMillis = estimateDelayMillis();
+        return delayMillis > 0
+                && MILLISECONDS.toNanos(delayMillis) > getRemainingNanos()
+                && router.cluster.isConnected();
+    }
+
+    private long estimateDelayMillis() {
+        return router.cluster
+                .viewBacklog()
+                .estimateDelayMillis(query.dataflowId(), query.request().cut());
+    }
+
     @Override
     protected void onTimeout() {
         if (isBetweenRounds) {
@@ -111,7 +126,9 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable {
         if (workingNodeId != null && callsByNodeId.containsKey(workingNodeId.intValue())) {
             return;
         }
-        if (getRemainingNanos() <= (hasBehindReplica ? 0 : -GRACE_NANOS)
+        if (exceedsTimeout()) {
+            fail(ReadErrors.createFanOutRefusal(dataflow.definition().relationName(), estimateDelayMillis()));
+        } else if (getRemainingNanos() <= (hasBehindReplica ? 0 : -GRACE_NANOS)
                 || (!roundReasons.isEmpty() && hasExceededLimit())) {
             fail(createError(hasBehindReplica ? Reason.BEHIND : Reason.UNAVAILABLE, dataflow));
         } else if (!trySend(dataflow)) {
@@ -171,6 +188,8 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable {
                 cancel();
                 result.complete(page);
             }
+            case ViewMessage.Failed(SqlError error)
+            when error.equals(MergedCuts.SKIPPED_CUT_ERROR) -> onDeclined(nodeId, Reason.BEHIND);
             case ViewMessage.Failed(SqlError error) -> fail(error);
             case ViewMessage.Declined(Reason reason) -> onDeclined(nodeId, reason);
             default -> throw new IllegalStateException("unexpected response to a view read: " + response);

@@ -1,0 +1,159 @@
+package io.lockstep.projector.stage;
+
+import io.lockstep.projector.operator.FanOutPolicy;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.cluster.FanOutProgress;
+import io.lockstep.protocol.cluster.MergedCuts;
+import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.stream.StreamId;
+
+/**
+ * Limits the fan-outs of one stage. The rows that its joins rewrite are a debt, which each cut reduces. While the debt
+ * exceeds the budget, further fan-outs are deferred to the end of a span of {@link MergedCuts}, which the controller
+ * announces once the view has caught up. The debt depends only on the input, so replicas defer the same changes.
+ * See journal/design/fan-out-backlogs.md.
+ */
+final class FanOutBudget implements FanOutPolicy {
+    /** With the default budget and a cut every 5 ms, this repays 200,000 rows per second. */
+    private static final int CUTS_PER_BUDGET = 128;
+
+    private static final int LARGE_FAN_OUTS_PER_BUDGET = 256;
+
+    private final DataflowDefinition definition;
+    private final ClusterView cluster;
+    private final StageOutput output;
+    private final boolean isViewStage;
+    private final long repaidRowsPerCut;
+    private final long minLargeRowCount;
+
+    /** The debt at cut 0 that would leave the current debt now, so that idle cuts need no update. */
+    private long initialDebtRows;
+
+    /** Whether the stream holds {@link MergedCuts#SKIPPED_CUT_ERROR}. */
+    private boolean isDeferring;
+
+    private long stepCut;
+    private boolean isInitialStep;
+    private boolean endsSpan;
+    private boolean isWaiting;
+    private long joinedRowCount;
+    private long expectedRowCount;
+    private long startBytes;
+    private FanOutProgress largeStep = FanOutProgress.NONE;
+
+    FanOutBudget(
+            DataflowDefinition definition,
+            StageId id,
+            StageCheckpoint checkpoint,
+            ClusterView cluster,
+            StageOutput output) {
+        this.definition = definition;
+        this.cluster = cluster;
+        this.output = output;
+        isViewStage = id.stage() == StreamId.VIEW_STAGE;
+        repaidRowsPerCut = definition.fanOutBudgetRows() / CUTS_PER_BUDGET;
+        minLargeRowCount = Math.max(2, definition.fanOutBudgetRows() / LARGE_FAN_OUTS_PER_BUDGET);
+        initialDebtRows = checkpoint.initialDebtRows();
+        isDeferring = checkpoint.isDeferring();
+    }
+
+    long getInitialDebtRows() {
+        return initialDebtRows;
+    }
+
+    boolean isDeferring() {
+        return isDeferring;
+    }
+
+    /** Returns the cut of the running step if that waits for a span, or else {@link ReplicaProgress#NO_CUT}. */
+    long getDeferredCut() {
+        return isWaiting ? stepCut : ReplicaProgress.NO_CUT;
+    }
+
+    /** Returns the progress of the running or last large step. */
+    FanOutProgress getLargeStep() {
+        return largeStep;
+    }
+
+    /** Returns whether the step applies deferred changes, and so must run even without input. */
+    boolean startStep(long cut, boolean isInitial, MergedCuts mergedCuts) {
+        MergedCuts.Span span = mergedCuts.findSpan(cut);
+        stepCut = cut;
+        isInitialStep = isInitial;
+        endsSpan = span != null && span.lastCut() == cut;
+        joinedRowCount = 0;
+        expectedRowCount = 0;
+        startBytes = output.getTotalBytes();
+        return endsSpan && isDeferring;
+    }
+
+    void finishStep() {
+        if (definition.fanOutBudgetRows() == 0 || isInitialStep) {
+            return;
+        }
+        if (endsSpan && isDeferring) {
+            output.writeError(MergedCuts.SKIPPED_CUT_ERROR, -1);
+            isDeferring = false;
+        }
+        if (endsSpan || joinedRowCount > 0) {
+            initialDebtRows = stepCut * repaidRowsPerCut + (endsSpan ? 0 : computeDebtRows()) + joinedRowCount;
+        }
+        expectedRowCount = joinedRowCount;
+        recordProgress();
+    }
+
+    /** Follows each slice of a step. */
+    void recordProgress() {
+        long byteCount = isViewStage ? output.getTotalBytes() - startBytes : 0;
+        long rowCount = Math.max(joinedRowCount, expectedRowCount);
+        boolean hasManyRows = rowCount > definition.fanOutBudgetRows();
+        if (definition.fanOutBudgetRows() > 0
+                && !isInitialStep
+                && (hasManyRows || byteCount >= definition.getLargeStepBytes() || largeStep.largeCut() == stepCut)) {
+            largeStep = new FanOutProgress(
+                    stepCut,
+                    hasManyRows ? joinedRowCount : 0,
+                    hasManyRows ? rowCount : 0,
+                    byteCount,
+                    ReplicaProgress.NO_CUT,
+                    false);
+        }
+    }
+
+    @Override
+    public boolean isLargeFanOut(long matchCount) {
+        return matchCount >= minLargeRowCount && !isInitialStep;
+    }
+
+    @Override
+    public Decision decide() {
+        if (endsSpan || (!isDeferring && computeDebtRows() <= definition.fanOutBudgetRows())) {
+            return Decision.APPLY;
+        }
+        if (!isDeferring) {
+            isWaiting = cluster.metadata().getMergedCuts(definition.id()).findSpan(stepCut) == null;
+            if (isWaiting) {
+                return Decision.WAIT;
+            }
+            output.writeError(MergedCuts.SKIPPED_CUT_ERROR, 1);
+            isDeferring = true;
+        }
+        return Decision.DEFER;
+    }
+
+    @Override
+    public void addExpectedRows(long rowCount) {
+        expectedRowCount = Math.max(expectedRowCount, joinedRowCount) + rowCount;
+    }
+
+    @Override
+    public void countJoinedRow() {
+        joinedRowCount++;
+    }
+
+    /** Returns the debt from the earlier steps. */
+    private long computeDebtRows() {
+        return Math.max(0, initialDebtRows - stepCut * repaidRowsPerCut);
+    }
+}
