@@ -201,7 +201,8 @@ class CatalogUpgradeTest {
                 cut,
                 1,
                 1,
-                compilerVersion);
+                compilerVersion,
+                /* fanOutBudgetRows= */ 0);
         dataflows.put(
                 dataflowId, new Dataflow(definition, List.of(List.of(0)), List.of(List.of(0)), 0, Dataflow.NEVER));
         return dataflowId;
