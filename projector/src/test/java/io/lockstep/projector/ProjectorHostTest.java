@@ -164,16 +164,20 @@ class ProjectorHostTest {
         fixture.createView("SELECT id FROM b", false, 1, 8);
         publishEmptyCuts(fixture);
         List<StreamMessage.Frames> messages = new ArrayList<>();
-        fixture.simulation.network().setInterceptor((_, _, message) -> {
+        List<Integer> senderIds = new ArrayList<>();
+        fixture.simulation.network().setInterceptor((sender, _, message) -> {
             if (message instanceof StreamMessage.Frames frames) {
                 messages.add(frames);
+                senderIds.add(sender.nodeId());
             }
             return message;
         });
         fixture.upsertRow("b", 1, null, null, null);
         fixture.assertViewsAreExact();
+        fixture.simulation.runFor(Duration.ofMillis(20));
 
-        assertThat(messages).singleElement().satisfies(message -> {
+        assertThat(senderIds).containsExactlyInAnyOrderElementsOf(ProjectorFixture.PROJECTOR_NODE_IDS);
+        assertThat(messages).allSatisfy(message -> {
             assertThat(message.frames()).hasSize(1);
             assertThat(message.progress().watermarks()).as("id and cut").hasSize(2);
         });

@@ -3,6 +3,8 @@ package io.lockstep.projector.stage;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lockstep.protocol.stream.StreamMessage;
+
 /**
  * Bounds the socket writes of a node that has many subscribers. Sending costs one write for each, whatever the amount,
  * so such a node lets the frames of several stages and cuts accumulate. See journal/design/projector-scale-out.md.
@@ -38,6 +40,9 @@ final class SendPacer {
     }
 
     void recordSend(long nowNanos, int recipientCount) {
+        if (recipientCount <= StreamMessage.MAX_UNPACED_SUBSCRIBERS) {
+            return;
+        }
         budgetAvailableNanos =
                 Math.max(budgetAvailableNanos, nowNanos - BURST_NANOS) + computeCostNanos(recipientCount);
     }

@@ -1,7 +1,6 @@
 package io.lockstep.protocol.stream;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.Collection;
 
 /** What a subscriber knows about the messages of one producer endpoint: their sequence, and their watermarks. */
 final class IncomingLink {
@@ -25,10 +24,6 @@ final class IncomingLink {
         return isConsecutive;
     }
 
-    Collection<Watermark> watermarks() {
-        return watermarks.values();
-    }
-
     Watermark getWatermark(long watermarkId) {
         return watermarks.computeIfAbsent(watermarkId, _ -> new Watermark());
     }
@@ -42,9 +37,9 @@ final class IncomingLink {
         }
     }
 
-    /** Forgets the watermarks without followers, and returns whether none remains. */
+    /** Forgets the watermarks that no {@link CombinedWatermark} uses, and returns whether none remains. */
     boolean removeUnusedWatermarks() {
-        watermarks.values().removeIf(watermark -> watermark.followers().isEmpty());
+        watermarks.values().removeIf(watermark -> !watermark.hasListeners());
         return watermarks.isEmpty();
     }
 }

@@ -9,6 +9,9 @@ public sealed interface StreamMessage extends Message {
     /** The largest window. A producer sends while the unacknowledged {@link Frame#sizeBytes} are below the window. */
     int WINDOW_BYTES = 1 << 20;
 
+    /** A producer can afford to send each cut to this many endpoints at once. */
+    int MAX_UNPACED_SUBSCRIBERS = 24;
+
     /** Starts sending at {@code position}, and replaces a subscription of the sender to the stream with a lower id. */
     record Subscribe(StreamId streamId, long subscriptionId, StreamPosition position, int windowBytes)
             implements StreamMessage {}

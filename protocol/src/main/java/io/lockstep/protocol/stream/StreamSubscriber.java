@@ -3,6 +3,7 @@ package io.lockstep.protocol.stream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Consumes streams on one event loop. The frames of all its subscriptions from one node share a message. */
@@ -43,30 +45,31 @@ public final class StreamSubscriber {
 
     private final Endpoint endpoint;
     private final ClusterView cluster;
-    private final Long2ObjectLinkedOpenHashMap<Subscription> subscriptions = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<ProducerChannel> channels = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2LongOpenHashMap lastFrameTicks = new Int2LongOpenHashMap();
     private final Map<Integer, List<StreamMessage.Probe>> unsentProbes = new TreeMap<>();
     private final Set<Subscription> independentSubscriptions = new LinkedHashSet<>();
     private final Map<Address, IncomingLink> links = new LinkedHashMap<>();
-    private final ProducerSelector producers;
+    private final Map<List<Watermark>, CombinedWatermark> watermarksBySources = new LinkedHashMap<>();
     private final FrameDemands demands = new FrameDemands();
     private long queuedBytes;
     private long tickCount;
-    private long lastSubscriptionId;
+    private long lastChannelId;
+    private int openChannelCount;
+    private ClusterMetadata metadataAtLastTick;
     private boolean isTickScheduled;
 
     /** Binds an endpoint on {@code lane}. */
     public StreamSubscriber(Network network, int lane, ClusterView cluster) {
         this.cluster = cluster;
         endpoint = network.bindEphemeral(lane, this::onMessage);
-        producers = new ProducerSelector(
-                endpoint.address().nodeId(), cluster, endpoint.loop().random());
+        metadataAtLastTick = cluster.metadata();
     }
 
     /**
      * Subscribes to the cuts after {@code afterCut}, which is the start cut minus 1 for a new consumer.
      *
-     * @param producerNodeIds the current replicas of the producer partition; one on this node is preferred
+     * @param producerNodeIds the current replicas of the producer partition
      */
     public Subscription subscribe(
             StreamId streamId, long afterCut, Supplier<List<Integer>> producerNodeIds, Listener listener) {
@@ -84,7 +87,7 @@ public final class StreamSubscriber {
 
     /** Closes all subscriptions and the endpoint. */
     public void close() {
-        List.copyOf(subscriptions.values()).forEach(Subscription::close);
+        listSubscriptions(_ -> true).forEach(Subscription::close);
         endpoint.close();
     }
 
@@ -92,8 +95,12 @@ public final class StreamSubscriber {
         return endpoint;
     }
 
-    ProducerSelector producers() {
-        return producers;
+    int nodeId() {
+        return endpoint.address().nodeId();
+    }
+
+    ClusterMetadata getMetadata() {
+        return cluster.metadata();
     }
 
     FrameDemands demands() {
@@ -111,7 +118,7 @@ public final class StreamSubscriber {
 
     int computeWindowBytes() {
         return Math.clamp(
-                MAX_QUEUED_BYTES / Math.max(1, subscriptions.size()), MIN_WINDOW_BYTES, StreamMessage.WINDOW_BYTES);
+                MAX_QUEUED_BYTES / Math.max(1, openChannelCount), MIN_WINDOW_BYTES, StreamMessage.WINDOW_BYTES);
     }
 
     void addQueuedBytes(long byteCount) {
@@ -137,14 +144,22 @@ public final class StreamSubscriber {
         return independentSubscriptions;
     }
 
-    long register(Subscription subscription) {
-        independentSubscriptions.add(subscription);
-        subscriptions.put(++lastSubscriptionId, subscription);
-        return lastSubscriptionId;
+    long register(ProducerChannel channel) {
+        channels.put(++lastChannelId, channel);
+        return lastChannelId;
     }
 
-    void unregister(long subscriptionId) {
-        independentSubscriptions.remove(subscriptions.remove(subscriptionId));
+    void unregister(long channelId) {
+        channels.remove(channelId);
+    }
+
+    void addOpenChannels(int count) {
+        openChannelCount += count;
+    }
+
+    /** Returns the same object for equal {@code sources}, while it has followers. */
+    CombinedWatermark combineWatermarks(List<Watermark> sources) {
+        return watermarksBySources.computeIfAbsent(sources, CombinedWatermark::new);
     }
 
     private void onMessage(Address sender, Message message) {
@@ -152,9 +167,9 @@ public final class StreamSubscriber {
             onFrames(sender, frames);
         } else if (message instanceof StreamMessage.Statuses(List<StreamMessage.Status> statuses)) {
             for (StreamMessage.Status status : statuses) {
-                Subscription subscription = subscriptions.get(status.subscriptionId());
-                if (subscription != null) {
-                    subscription.onStatus(sender.nodeId(), status);
+                ProducerChannel channel = channels.get(status.subscriptionId());
+                if (channel != null) {
+                    channel.owner.onStatus(channel, status);
                 }
             }
         }
@@ -163,9 +178,9 @@ public final class StreamSubscriber {
     private void onFrames(Address sender, StreamMessage.Frames message) {
         lastFrameTicks.put(sender.nodeId(), tickCount);
         for (int i = 0; i < message.subscriptionIds().length; i++) {
-            Subscription subscription = subscriptions.get(message.subscriptionIds()[i]);
-            if (subscription != null) {
-                subscription.onFrame(message.frames().get(i));
+            ProducerChannel channel = channels.get(message.subscriptionIds()[i]);
+            if (channel != null) {
+                channel.owner.onFrame(channel, message.frames().get(i));
             }
         }
         IncomingLink link = links.computeIfAbsent(sender, _ -> new IncomingLink());
@@ -175,55 +190,68 @@ public final class StreamSubscriber {
         }
         if (!link.acceptMessage(progress, tickCount)) {
             // A missing message may have had a frame of any stream, or have ended its empty frames by a Follow.
-            List.copyOf(subscriptions.values()).stream()
-                    .filter(subscription -> subscription.producerNodeId() == sender.nodeId())
-                    .forEach(Subscription::onGap);
+            List.copyOf(channels.values()).stream()
+                    .filter(channel -> channel.nodeId == sender.nodeId() && channel.isOpen())
+                    .forEach(channel -> channel.owner.onGap(channel));
         }
         for (StreamMessage.Follow follow : progress.follows()) {
-            Subscription subscription = subscriptions.get(follow.subscriptionId());
-            if (subscription != null) {
-                subscription.leaveWatermark();
-                if (follow.watermarkId() != StreamMessage.Follow.NO_WATERMARK) {
-                    subscription.followWatermark(link.getWatermark(follow.watermarkId()), follow.nextCut());
-                }
+            ProducerChannel channel = channels.get(follow.subscriptionId());
+            if (channel != null) {
+                boolean hasWatermark = follow.watermarkId() != StreamMessage.Follow.NO_WATERMARK;
+                channel.owner.onFollow(
+                        channel, hasWatermark ? link.getWatermark(follow.watermarkId()) : null, follow.nextCut());
             }
         }
         link.advanceWatermarks(progress.watermarks());
     }
 
-    /** Omits the followers of healthy watermarks, of which a node may have tens of thousands. */
-    private List<Subscription> listTickedSubscriptions() {
-        List<Subscription> ticked = new ArrayList<>(independentSubscriptions);
-        links.forEach((producer, link) -> {
-            for (Watermark watermark : link.watermarks()) {
-                long lagCuts = getLatestCut() - watermark.getCut();
-                boolean isHealthy = (watermark.pollProgress() || lagCuts <= 0) && producers.isUsable(producer.nodeId());
-                if (!isHealthy || !Subscription.canSkipTick(tickCount, lagCuts)) {
-                    ticked.addAll(watermark.followers());
-                }
+    private List<Subscription> listSubscriptions(Predicate<CombinedWatermark> includesFollowers) {
+        List<Subscription> subscriptions = new ArrayList<>(independentSubscriptions);
+        for (CombinedWatermark watermark : watermarksBySources.values()) {
+            if (includesFollowers.test(watermark)) {
+                subscriptions.addAll(watermark.followers());
             }
-        });
-        return ticked;
+        }
+        return subscriptions;
+    }
+
+    /** A tick omits the followers of healthy watermarks, of which a node may have tens of thousands. */
+    private boolean needsTick(CombinedWatermark watermark) {
+        long lagCuts = getLatestCut() - watermark.getCut();
+        return !(watermark.pollProgress() || lagCuts <= 0) || !ProducerSet.canSkipTick(tickCount, lagCuts);
+    }
+
+    /** A node that shuts down is unresponsive for a moment, which lets its subscribers move without a stall. */
+    private boolean pollUnresponsiveNodes() {
+        ClusterMetadata previous = metadataAtLastTick;
+        ClusterMetadata current = cluster.metadata();
+        metadataAtLastTick = current;
+        return current.version() != previous.version()
+                && lastFrameTicks.keySet().intStream().anyMatch(id -> previous.isResponsive(id) && !current.isResponsive(id));
     }
 
     private void scheduleTick() {
-        if (isTickScheduled || subscriptions.isEmpty()) {
-            return;
+        if (!isTickScheduled) {
+            isTickScheduled = true;
+            endpoint.loop().schedule(TICK_NANOS, this::tick);
         }
-        isTickScheduled = true;
-        endpoint.loop().schedule(TICK_NANOS, () -> {
-            isTickScheduled = false;
-            tickCount++;
-            demands.onTick();
-            listTickedSubscriptions().forEach(Subscription::onTick);
-            unsentProbes.forEach((nodeId, probes) ->
-                    endpoint.send(Service.PROJECTOR.addressOn(nodeId), new StreamMessage.Probes(probes)));
-            unsentProbes.clear();
-            links.values()
-                    .removeIf(link ->
-                            link.removeUnusedWatermarks() && tickCount - link.lastMessageTick() > LINK_TIMEOUT_TICKS);
-            producers.onTick();
+    }
+
+    private void tick() {
+        isTickScheduled = false;
+        tickCount++;
+        demands.onTick();
+        boolean hasLostProducer = pollUnresponsiveNodes();
+        listSubscriptions(watermark -> needsTick(watermark) || hasLostProducer)
+                .forEach(subscription -> subscription.onTick(hasLostProducer));
+        unsentProbes.forEach(
+                (nodeId, probes) -> endpoint.send(Service.PROJECTOR.addressOn(nodeId), new StreamMessage.Probes(probes)));
+        unsentProbes.clear();
+        watermarksBySources.values().removeIf(CombinedWatermark::closeIfUnused);
+        links.values()
+                .removeIf(link -> link.removeUnusedWatermarks() && tickCount - link.lastMessageTick() > LINK_TIMEOUT_TICKS);
+        if (!independentSubscriptions.isEmpty() || !watermarksBySources.isEmpty()) {
             scheduleTick();
-        });
+        }
     }
 }

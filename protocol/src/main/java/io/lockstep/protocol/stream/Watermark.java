@@ -8,16 +8,13 @@ import org.jspecify.annotations.Nullable;
  * The progress that streams from one producer share. Every subscription that follows it has received all its frames up to
  * {@link #getCut}, so a cut without changes needs no frame.
  */
-public final class Watermark {
-    private final Set<Subscription> followers = new LinkedHashSet<>();
+public sealed class Watermark permits CombinedWatermark {
     private final Set<Runnable> listeners = new LinkedHashSet<>();
 
     /** A copy of {@link #listeners}, which they may change while they run. Null after a change. */
     private Runnable @Nullable [] listenerArray;
 
     private volatile long cut = Long.MIN_VALUE;
-
-    private long cutAtLastTick = cut;
 
     Watermark() {}
 
@@ -39,15 +36,8 @@ public final class Watermark {
         }
     }
 
-    Set<Subscription> followers() {
-        return followers;
-    }
-
-    /** Returns whether the cut has changed since the last call. */
-    boolean pollProgress() {
-        boolean hasAdvanced = cut > cutAtLastTick;
-        cutAtLastTick = cut;
-        return hasAdvanced;
+    boolean hasListeners() {
+        return !listeners.isEmpty();
     }
 
     void advanceTo(long newCut) {

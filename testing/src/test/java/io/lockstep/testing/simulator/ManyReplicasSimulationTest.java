@@ -55,29 +55,20 @@ class ManyReplicasSimulationTest {
     }
 
     @Test
-    void viewsLeaveASlowProjector() {
-        Set<Integer> producerIds = new TreeSet<>();
-        simulation.network().setInterceptor((sender, destination, message) -> {
-            if (message instanceof StreamMessage.Frames && destination.nodeId() >= FIRST_VIEW_NODE_ID) {
-                producerIds.add(sender.nodeId());
-            }
-            return message;
-        });
-        writeWithSlowProjector(10);
-        assertThat(producerIds).containsExactly(3, 4);
-
-        writeWithSlowProjector(200);
-        producerIds.clear();
-        writeWithSlowProjector(10);
-        assertThat(producerIds).containsExactly(4);
-    }
-
-    /** The projector is never a whole cut behind, so its subscribers cannot tell from its position that it is slow. */
-    private void writeWithSlowProjector(int writeCount) {
-        for (int i = 0; i < writeCount; i++) {
-            simulation.node(3).pauseFor(Duration.ofMillis(30));
+    void viewsDoNotWaitForASlowProjector() {
+        Duration pause = Duration.ofMillis(30);
+        simulation.runFor(Duration.ofSeconds(3));
+        for (int price = 1; price <= 64; price++) {
+            long startNanos = simulation.nowNanos();
+            simulation.node(3 + price / 16 % 2).pauseFor(pause);
             raisePrice();
-            simulation.runFor(Duration.ofMillis(35));
+            simulation.runFor(pause.dividedBy(3));
+
+            assertThat(cluster.executeAndWait(FIRST_VIEW_NODE_ID + price % 16, "SELECT price FROM prices WHERE id = 1")
+                            .results())
+                    .containsExactly(List.of(Integer.toString(price)));
+            assertThat(simulation.nowNanos() - startNanos).isLessThan(pause.toNanos());
+            simulation.runFor(pause);
         }
     }
 
