@@ -38,9 +38,6 @@ public record PacingPolicy(long minRoundIntervalNanos, long cutIntervalNanos) {
     /** For each cut a projector sends to every partition, and to both replicas of each if its sibling is down. */
     private static final long CUT_INTERVAL_NANOS_PER_PROJECTOR_PARTITION = MILLISECONDS.toNanos(2);
 
-    private static final int CUTS_PER_VIEW_LAG = 8;
-    private static final long MAX_LAGGING_CUT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-
     /** More reports per cut lower the delay of a commit, at the price of messages to the controller. */
     private static final int MIN_REPORTS_PER_CUT = 3;
 
@@ -74,15 +71,9 @@ public record PacingPolicy(long minRoundIntervalNanos, long cutIntervalNanos) {
         return Math.max(minRoundIntervalNanos, Math.round(load * LOADED_ROUND_INTERVAL_NANOS));
     }
 
-    /**
-     * Returns the interval after a cut that added {@code entryCount} entries.
-     *
-     * @param viewLagNanos by how much all views lag; fewer and larger cuts then cost them less CPU
-     */
-    public long computeCutIntervalNanos(long entryCount, long viewLagNanos) {
-        return Math.max(
-                Math.min(entryCount * CUT_INTERVAL_NANOS_PER_ENTRY, cutIntervalNanos),
-                Math.min(viewLagNanos / CUTS_PER_VIEW_LAG, MAX_LAGGING_CUT_INTERVAL_NANOS));
+    /** Returns the interval after a cut that added {@code entryCount} entries. */
+    public long computeCutIntervalNanos(long entryCount) {
+        return Math.min(entryCount * CUT_INTERVAL_NANOS_PER_ENTRY, cutIntervalNanos);
     }
 
     /**
@@ -96,7 +87,7 @@ public record PacingPolicy(long minRoundIntervalNanos, long cutIntervalNanos) {
         if (cutIntervalNanos <= LOADED_ROUND_INTERVAL_NANOS) {
             return 0;
         }
-        long intervalNanos = computeCutIntervalNanos(entryCount, 0);
+        long intervalNanos = computeCutIntervalNanos(entryCount);
         long delayNanos = Math.min(intervalNanos, REPORT_WINDOW_NANOS) / MIN_REPORTS_PER_CUT;
         return isCutNew ? Math.max(delayNanos, intervalNanos - REPORT_WINDOW_NANOS) : delayNanos;
     }

@@ -276,7 +276,6 @@ public final class ControllerLeader {
         fanOutMonitor.measure();
         backlogMonitor.measure();
         cutMerger.updateSpans();
-        uncommitted.recordViewLag(MILLISECONDS.toNanos(backlogMonitor.getCommonLagMillis()));
         uncommitted.schedule(BACKLOG_INTERVAL_NANOS, this::measureBacklog);
     }
 

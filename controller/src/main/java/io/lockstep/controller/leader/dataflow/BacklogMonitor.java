@@ -38,7 +38,6 @@ public final class BacklogMonitor {
     private Map<Long, DataflowHealth.ViewPosition> lastAdvances = Map.of();
 
     private ViewBacklog backlog = ViewBacklog.EMPTY;
-    private long commonLagMillis;
 
     public BacklogMonitor(UncommittedState uncommitted, CutChain cuts, DataflowHealth health, FanOutMonitor fanOuts) {
         this.fanOuts = fanOuts;
@@ -52,15 +51,9 @@ public final class BacklogMonitor {
         return backlog;
     }
 
-    /** Returns the lag of the dataflow that lags least, which one slow view does not raise. */
-    public long getCommonLagMillis() {
-        return commonLagMillis;
-    }
-
     public void measure() {
         Map<Long, DataflowHealth.ViewPosition> advances = new HashMap<>();
         List<ViewBacklog.Entry> entries = new ArrayList<>();
-        long minLagMillis = Long.MAX_VALUE;
         for (Dataflow dataflow :
                 worklist.selectDataflows(health.listLaggingDataflows(cuts, MIN_REPORTED_LAG_MILLIS / 2))) {
             DataflowHealth.ViewPosition position = health.findSlowestViewPartition(dataflow);
@@ -74,7 +67,6 @@ public final class BacklogMonitor {
             DataflowHealth.ViewPosition advance = previous.appliedCut() == position.appliedCut() ? previous : position;
             advances.put(dataflow.id(), advance);
             long lagMillis = cuts.computeLagMillis(position.appliedCut(), position.knownCut());
-            minLagMillis = Math.min(minLagMillis, lagMillis);
             // The times of the known cuts date the heartbeats, however long those took to arrive.
             long stallMillis = cuts.computeLagMillis(advance.knownCut(), position.knownCut());
             if (lagMillis >= MIN_REPORTED_LAG_MILLIS && stallMillis < MAX_REPORTED_STALL_MILLIS) {
@@ -84,7 +76,6 @@ public final class BacklogMonitor {
             }
         }
         lastAdvances = advances;
-        commonLagMillis = advances.isEmpty() ? 0 : minLagMillis;
         backlog = new ViewBacklog(
                 cuts.latestCut().number(),
                 uncommitted.loop().wallClockMicros(),

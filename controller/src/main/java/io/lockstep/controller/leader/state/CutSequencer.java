@@ -16,8 +16,6 @@ final class CutSequencer {
     private final long[] catalogVersions;
     private Cut latestCut;
     private long nextCutNanos;
-    private long previousLagNanos;
-    private long viewLagNanos;
     private boolean uncoveredCommits;
 
     CutSequencer(EventLoop loop, Cut latestCut) {
@@ -44,12 +42,6 @@ final class CutSequencer {
         }
     }
 
-    /** One high sample, such as a GC pause, is ignored. */
-    void recordViewLag(long lagNanos) {
-        viewLagNanos = Math.min(lagNanos, previousLagNanos);
-        previousLagNanos = lagNanos;
-    }
-
     boolean hasUncoveredCommits() {
         return uncoveredCommits;
     }
@@ -73,7 +65,7 @@ final class CutSequencer {
                 indexes.clone());
         uncoveredCommits = false;
         long intervalNanos = metadata.getPacingPolicy()
-                .computeCutIntervalNanos(latestCut.countEntries() - previous.countEntries(), viewLagNanos);
+                .computeCutIntervalNanos(latestCut.countEntries() - previous.countEntries());
         // A cut may be early to share a replication round, which must not raise the average rate.
         nextCutNanos = loop.nowNanos() + Math.clamp(computeDelayNanos(), 0, intervalNanos / 2) + intervalNanos;
         return CutCodec.encode(previous, List.of(latestCut));

@@ -107,10 +107,6 @@ public final class UncommittedState {
         scheduleCut();
     }
 
-    public void recordViewLag(long lagNanos) {
-        cuts.recordViewLag(lagNanos);
-    }
-
     public boolean haveAllShardsReached(long catalogVersion) {
         return cuts.haveAllShardsReached(catalogVersion);
     }
