@@ -60,6 +60,13 @@ public record PacingPolicy(long minRoundIntervalNanos, long cutIntervalNanos) {
         return new PacingPolicy(minRoundIntervalNanos, intervalNanos);
     }
 
+    /** Paces each lane as if it had all entries of the cluster, since spreading them over more lanes makes no round cheaper. */
+    public PacingPolicy withClusterLoad(double entriesPerSecond) {
+        double load = computeFraction(entriesPerSecond, HIGH_ENTRIES_PER_SECOND, SATURATED_ENTRIES_PER_SECOND);
+        return new PacingPolicy(
+                Math.max(minRoundIntervalNanos, Math.round(load * LOADED_ROUND_INTERVAL_NANOS)), cutIntervalNanos);
+    }
+
     /** Returns the interval for a log whose event loop uses the share {@code utilization} of a core. */
     public long computeRoundIntervalNanos(long entriesPerSecond, double utilization) {
         if (entriesPerSecond <= MIN_PACED_ENTRIES_PER_SECOND) {

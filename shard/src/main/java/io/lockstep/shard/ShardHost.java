@@ -58,6 +58,8 @@ public final class ShardHost implements AutoCloseable {
     private final SpaceReclaimer spaceReclaimer;
     private final Int2ObjectMap<ShardReplica> replicas = new Int2ObjectOpenHashMap<>();
     private final List<ShardReplica> advancedReplicas = new ArrayList<>();
+    private long entryCountAtLastTick = Long.MAX_VALUE;
+    private double clusterEntriesPerSecond;
     private boolean corruptStoresDeleted;
     private volatile boolean started;
 
@@ -190,7 +192,7 @@ public final class ShardHost implements AutoCloseable {
 
     private void followMetadata() {
         ClusterMetadata metadata = context.cluster().metadata();
-        replication.setPacingPolicy(metadata.getPacingPolicy());
+        replication.setPacingPolicy(metadata.getPacingPolicy().withClusterLoad(clusterEntriesPerSecond));
         Set<Integer> storedShardIds = new HashSet<>(replication.listStoredGroupIds());
         storedShardIds.addAll(context.store().listLoadedShardIds());
         for (GroupPlacement placement : metadata.shards()) {
@@ -221,6 +223,9 @@ public final class ShardHost implements AutoCloseable {
     }
 
     private void onTick() {
+        long entryCount = context.cluster().latestCut().countEntries();
+        clusterEntriesPerSecond = (entryCount - entryCountAtLastTick) * 1e9 / TICK_NANOS;
+        entryCountAtLastTick = entryCount;
         followMetadata();
         replicas.values().forEach(replica -> replica.onTick(context.cluster().metadata()));
 

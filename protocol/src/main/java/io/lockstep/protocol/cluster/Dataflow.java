@@ -49,8 +49,11 @@ public record Dataflow(
     /** Returns about how many nodes receive frames from one projector replica, if every consumer subscribes to it. */
     public int computeProjectorFanOut() {
         int partitionCount = projectorNodeIds.size();
-        int projectorCount = partitionCount == 1 ? 0 : partitionCount * projectorNodeIds.getFirst().size();
-        int viewReplicaCount = viewNodeIds.isEmpty() ? 0 : viewNodeIds.getFirst().size();
+        int projectorCount = partitionCount == 1
+                ? 0
+                : partitionCount * projectorNodeIds.getFirst().size();
+        int viewReplicaCount =
+                viewNodeIds.isEmpty() ? 0 : viewNodeIds.getFirst().size();
         return projectorCount + Math.ceilDiv(viewNodeIds.size(), partitionCount) * viewReplicaCount;
     }
 

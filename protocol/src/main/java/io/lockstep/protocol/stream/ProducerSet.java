@@ -172,7 +172,8 @@ final class ProducerSet {
         // All subscriptions count the same ticks, so their probes of one node share a message.
         int stallTimeoutTicks = getStallTimeoutTicks();
         boolean probesAll = hasLostProducer
-                || subscriber.tickCount() % (stalledTicks >= stallTimeoutTicks ? stallTimeoutTicks : PERIODIC_PROBE_TICKS)
+                || subscriber.tickCount()
+                                % (stalledTicks >= stallTimeoutTicks ? stallTimeoutTicks : PERIODIC_PROBE_TICKS)
                         == 0;
         if (probesAll || (subscriber.tickCount() % BUSY_PROBE_TICKS == 0 && isWaitingFarBehind(latestCut + 1))) {
             followPlacement();

@@ -227,7 +227,10 @@ public final class StreamSubscriber {
         ClusterMetadata current = cluster.metadata();
         metadataAtLastTick = current;
         return current.version() != previous.version()
-                && lastFrameTicks.keySet().intStream().anyMatch(id -> previous.isResponsive(id) && !current.isResponsive(id));
+                && lastFrameTicks
+                        .keySet()
+                        .intStream()
+                        .anyMatch(id -> previous.isResponsive(id) && !current.isResponsive(id));
     }
 
     private void scheduleTick() {
@@ -244,12 +247,13 @@ public final class StreamSubscriber {
         boolean hasLostProducer = pollUnresponsiveNodes();
         listSubscriptions(watermark -> needsTick(watermark) || hasLostProducer)
                 .forEach(subscription -> subscription.onTick(hasLostProducer));
-        unsentProbes.forEach(
-                (nodeId, probes) -> endpoint.send(Service.PROJECTOR.addressOn(nodeId), new StreamMessage.Probes(probes)));
+        unsentProbes.forEach((nodeId, probes) ->
+                endpoint.send(Service.PROJECTOR.addressOn(nodeId), new StreamMessage.Probes(probes)));
         unsentProbes.clear();
         watermarksBySources.values().removeIf(CombinedWatermark::closeIfUnused);
         links.values()
-                .removeIf(link -> link.removeUnusedWatermarks() && tickCount - link.lastMessageTick() > LINK_TIMEOUT_TICKS);
+                .removeIf(link ->
+                        link.removeUnusedWatermarks() && tickCount - link.lastMessageTick() > LINK_TIMEOUT_TICKS);
         if (!independentSubscriptions.isEmpty() || !watermarksBySources.isEmpty()) {
             scheduleTick();
         }

@@ -64,8 +64,8 @@ final class CutSequencer {
                 terms.clone(),
                 indexes.clone());
         uncoveredCommits = false;
-        long intervalNanos = metadata.getPacingPolicy()
-                .computeCutIntervalNanos(latestCut.countEntries() - previous.countEntries());
+        long intervalNanos =
+                metadata.getPacingPolicy().computeCutIntervalNanos(latestCut.countEntries() - previous.countEntries());
         // A cut may be early to share a replication round, which must not raise the average rate.
         nextCutNanos = loop.nowNanos() + Math.clamp(computeDelayNanos(), 0, intervalNanos / 2) + intervalNanos;
         return CutCodec.encode(previous, List.of(latestCut));
