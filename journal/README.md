@@ -18,6 +18,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Planned stops](design/graceful-shutdown.md)
 - [A node's return under load](design/node-return.md)
 - [Slow machines](design/stragglers.md)
+- [Placement that rests](design/placement.md)
 - [Failed fsyncs, damaged files and full disks](design/disk-failures.md)
 - [A cut-off node answered from an old schema](design/serving-lease.md)
 - [Stuck event loops](design/stuck-loops.md)

@@ -8,8 +8,11 @@ import io.lockstep.controller.feed.ClusterIdentity;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.cluster.RebalancingHold;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.replication.ReplicationHost;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.Endpoint;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.Plans;
 import java.io.IOException;
@@ -167,6 +170,46 @@ class ElasticityTest {
         cluster.runUntil(() -> getActiveDataflow(cluster).id() != lost.id());
         assertThat(getActiveDataflow(cluster).viewNodeIds())
                 .containsExactly(lost.viewNodeIds().get(1), lost.viewNodeIds().get(1));
+    }
+
+    @Test
+    void addedNodeReceivesNothingUntilABuildAndAHoldHaveEnded() {
+        ControllerCluster cluster = new ControllerCluster(10, 3);
+        var scan = Plans.scanTable(cluster.createTable("t"));
+        cluster.createView("first", scan);
+        cluster.isScanning = dataflow -> dataflow.state() == Dataflow.State.BUILDING;
+        var build = cluster.startChange(ControllerCluster.defineView("second", scan));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        cluster.startNode(3);
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.getMetadata().listHostedRoles().get(3)).isEmpty();
+
+        Endpoint endpoint = cluster.simulation.node(0).process().network().bindEphemeral(0, (_, _) -> {});
+        Cancellable hold = RebalancingHold.start(endpoint, cluster.getMember(0).view());
+        cluster.isScanning = _ -> false;
+        cluster.awaitValue(build);
+        cluster.crashNode(1);
+        cluster.startNode(1);
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.getMetadata().listHostedRoles().get(3)).isEmpty();
+
+        hold.cancel();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.getMetadata().listHostedRoles().get(3)).contains(Role.SHARD, Role.VIEW);
+    }
+
+    @Test
+    void deadViewNodeMovesNoOtherIfItsPartitionHasEnoughReplicas() {
+        var settings = new ClusterSettings(2, 3, 3, ClusterSettings.AUTOMATIC, 1, 2, 5);
+        ControllerCluster cluster = new ControllerCluster(11, 9, settings, _ -> ControllerCluster.ALL_ROLES);
+        cluster.createView("v", Plans.scanTable(cluster.createTable("t")));
+        List<List<Integer>> initial = getActiveDataflow(cluster).viewNodeIds();
+
+        cluster.crashNode(initial.getLast().getLast());
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(getActiveDataflow(cluster).viewNodeIds())
+                .containsExactly(initial.get(0), initial.get(1), initial.get(2).subList(0, 2));
     }
 
     @Test

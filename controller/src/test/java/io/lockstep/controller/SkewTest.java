@@ -81,12 +81,19 @@ class SkewTest {
     }
 
     @Test
-    void busyViewPartitionTakesReplicasFromTheOthersAndKeepsThem() {
+    void lastingImbalanceOfReadsMovesViewNodesOnce() {
         ControllerCluster cluster = startPartitionedViews();
-        cluster.readLoadByPartition = partition -> partition == 1 ? 1_000_000 : 300_000;
-        cluster.simulation.runFor(Duration.ofMinutes(1));
-        assertThat(getViewLayout(cluster)).extracting(List::size).containsExactly(3, 9, 3, 3);
-        assertThat(Iterables.concat(getViewLayout(cluster))).doesNotHaveDuplicates();
+        List<List<Integer>> initial = getViewLayout(cluster);
+        cluster.readLoadByPartition = partition -> partition == 1 ? 2_000_000 : 300_000;
+        cluster.simulation.runFor(Duration.ofMinutes(9));
+        assertThat(getViewLayout(cluster)).isEqualTo(initial);
+
+        cluster.simulation.runFor(Duration.ofMinutes(2));
+        List<List<Integer>> balanced = getViewLayout(cluster);
+        assertThat(balanced).extracting(List::size).containsExactly(3, 9, 3, 3);
+        assertThat(Iterables.concat(balanced)).doesNotHaveDuplicates();
+        cluster.simulation.runFor(Duration.ofMinutes(2));
+        assertThat(getViewLayout(cluster)).isEqualTo(balanced);
 
         cluster.readLoadByPartition = _ -> 0;
         cluster.startNode(18);

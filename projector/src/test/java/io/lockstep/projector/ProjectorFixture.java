@@ -162,7 +162,8 @@ final class ProjectorFixture {
                 projectorPartitions,
                 viewPartitions,
                 compilerVersion,
-                fanOutBudgetRows);
+                fanOutBudgetRows,
+                /* restoreTarget= */ null);
         var dataflow = new Dataflow(
                 definition,
                 IntStream.range(0, projectorPartitions)

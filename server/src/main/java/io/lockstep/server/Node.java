@@ -129,7 +129,7 @@ public final class Node {
         if (config.hasRole(Role.PROJECTOR)) {
             ProjectorHost projector = new ProjectorHost(runtime, stores, cluster, guard, createProjectorMemory());
             reporter.addProgressSource(projector::listProgress);
-            reporter.addCaughtUpCondition(projector::isCaughtUp);
+            reporter.addRecoveryCondition(projector::isCaughtUp);
         }
         LocalViews views = startViews(cluster, reporter, guard);
         AuditHost.start(runtime, cluster, config.memory().auditBytes());
@@ -173,7 +173,7 @@ public final class Node {
                 config.memory().viewCacheBytes(),
                 config.memory().viewHeapBytes(),
                 config.tuning());
-        reporter.addCaughtUpCondition(views::isCaughtUp);
+        reporter.addRecoveryCondition(views::isCaughtUp);
         return views;
     }
 }

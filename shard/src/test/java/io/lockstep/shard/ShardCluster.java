@@ -326,5 +326,8 @@ final class ShardCluster {
 
         @Override
         public void addCaughtUpCondition(BooleanSupplier condition) {}
+
+        @Override
+        public void addRecoveryCondition(BooleanSupplier condition) {}
     }
 }

@@ -1,8 +1,11 @@
 package io.lockstep.view;
 
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaFailures;
+import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.sql.SqlError;
@@ -28,6 +31,8 @@ final class ReplicaSet {
     private final Consumer<PartitionKey> requestStep;
     /** While set, no replica starts, because obsolete state is being deleted. */
     private boolean isSuspended = true;
+
+    private boolean hasBeenUp;
 
     /** Starts by deleting the stored state of the replicas that are no longer placed on this node. */
     ReplicaSet(EventLoop loop, ReplicaContext context, ReplicaAdmission admission, Consumer<PartitionKey> requestStep) {
@@ -64,24 +69,34 @@ final class ReplicaSet {
         context.requestPass().run();
     }
 
-    /** Returns whether every readable dataflow that is placed on this node has a replica that answers reads. */
+    /** Returns whether every active dataflow that is placed on this node has a replica that answers reads, or is not awaited. */
     boolean isCaughtUp() {
-        Map<Long, Dataflow> dataflows = context.cluster().metadata().dataflows();
+        ClusterMetadata metadata = context.cluster().metadata();
+        ClusterNode self = metadata.nodes().get(context.runtime().nodeId());
+        hasBeenUp |= self != null && self.isUp();
         return !isSuspended
                 && replicas.entrySet().stream().allMatch(entry -> {
-                    Dataflow dataflow = dataflows.get(entry.getKey().dataflowId());
-
+                    Dataflow dataflow = metadata.dataflows().get(entry.getKey().dataflowId());
                     return dataflow == null
                             || dataflow.state() != Dataflow.State.ACTIVE
                             || entry.getValue().isServingOrAbandoned()
-                            || isBlockedByData(dataflow);
+                            || !isAwaited(metadata, dataflow, entry.getKey().partition());
                 });
     }
 
-    /** After any other failure the rebuild is expected to succeed, and the node waits for it. */
-    private boolean isBlockedByData(Dataflow dataflow) {
+    /** A partition that no node can serve delays only the start of a whole cluster, and only if a rebuild should succeed. */
+    private boolean isAwaited(ClusterMetadata metadata, Dataflow dataflow, int partition) {
         SqlError failure = context.cluster().viewBacklog().failures().get(dataflow.id());
-        return failure != null && (ReplicaFailures.isLimitExceeded(failure) || ReplicaFailures.isSlowStep(failure));
+        if (failure != null && (ReplicaFailures.isLimitExceeded(failure) || ReplicaFailures.isSlowStep(failure))) {
+            return false;
+        }
+        boolean isUnavailable = failure != null
+                || metadata.dataflows().findRestoreSource(dataflow.definition(), partition) != null
+                || dataflow.projectorNodeIds().stream()
+                        .anyMatch(nodeIds -> nodeIds.stream().noneMatch(metadata::isLive));
+        return !isUnavailable
+                || !(hasBeenUp
+                        || metadata.nodes().values().stream().anyMatch(node -> node.hasRole(Role.VIEW) && node.isUp()));
     }
 
     private ViewReplica createReplica(PartitionKey key, Dataflow dataflow) {

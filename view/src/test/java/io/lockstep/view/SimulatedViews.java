@@ -215,6 +215,9 @@ public final class SimulatedViews {
 
             @Override
             public void addCaughtUpCondition(BooleanSupplier condition) {}
+
+            @Override
+            public void addRecoveryCondition(BooleanSupplier condition) {}
         };
     }
 

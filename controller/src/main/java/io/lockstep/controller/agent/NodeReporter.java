@@ -26,6 +26,7 @@ import java.util.function.Supplier;
 final class NodeReporter implements StatusReporter {
     private final List<Supplier<List<ReplicaProgress>>> progressSources = new CopyOnWriteArrayList<>();
     private final List<BooleanSupplier> caughtUpConditions = new CopyOnWriteArrayList<>();
+    private final List<BooleanSupplier> recoveryConditions = new CopyOnWriteArrayList<>();
     private final Endpoint endpoint;
     private final EventLoop loop;
     private final MutableClusterView view;
@@ -95,6 +96,11 @@ final class NodeReporter implements StatusReporter {
         caughtUpConditions.add(condition);
     }
 
+    @Override
+    public void addRecoveryCondition(BooleanSupplier condition) {
+        recoveryConditions.add(condition);
+    }
+
     void setUnstoredCutCounter(LongSupplier counter) {
         unstoredCutCounter = counter;
     }
@@ -111,7 +117,7 @@ final class NodeReporter implements StatusReporter {
         catchUp.update(
                 loop.nowNanos(),
                 view.isConnected(),
-                haveRolesRecovered(),
+                haveRolesRecovered() && recoveryConditions.stream().allMatch(BooleanSupplier::getAsBoolean),
                 view.latestCut().number(),
                 groupReporters.stream()
                         .mapToLong(GroupReporter::getAppliedCutNumber)

@@ -17,6 +17,7 @@ import io.lockstep.controller.leader.dataflow.DataflowSupervisor;
 import io.lockstep.controller.leader.dataflow.FanOutMonitor;
 import io.lockstep.controller.leader.dataflow.RetentionPolicy;
 import io.lockstep.controller.leader.state.NodeTracker;
+import io.lockstep.controller.leader.state.RebalancingGate;
 import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.recovery.HistoryRestart;
 import io.lockstep.controller.state.ControllerEntry;
@@ -71,6 +72,7 @@ public final class ControllerLeader {
     private final ReplicationHost replication;
     private final SlowNodeDetector slowNodes;
     private final DuplicateProcessDetector duplicates;
+    private final RebalancingGate rebalancing;
     private final GroupTracker groups;
     private final SessionResources sessions;
 
@@ -118,11 +120,12 @@ public final class ControllerLeader {
                 backlogMonitor::backlog);
         slowNodes = new SlowNodeDetector(uncommitted.metadata(), nodes);
         duplicates = new DuplicateProcessDetector(uncommitted, nodes);
-        groups = new GroupTracker(uncommitted.metadata(), nodes);
+        rebalancing = new RebalancingGate(uncommitted);
+        groups = new GroupTracker(uncommitted, nodes, rebalancing);
         sessions = new SessionResources(uncommitted, nodes);
-        DataflowPlacer placer = new DataflowPlacer(uncommitted, nodes, health);
+        DataflowPlacer placer = new DataflowPlacer(uncommitted, nodes, health, rebalancing);
         BuildCoordinator builds = new BuildCoordinator(uncommitted, placer, health);
-        supervisor = new DataflowSupervisor(uncommitted, builds, placer, health);
+        supervisor = new DataflowSupervisor(uncommitted, committed.cuts(), builds, placer, health);
         retention = new RetentionPolicy(uncommitted, committed.cuts(), nodes);
         commitResolver = new CommitResolver(uncommitted, builds, shards);
         orphanedLocks = new OrphanedTableLocks(uncommitted, builds, sessions, commitResolver);
@@ -176,6 +179,7 @@ public final class ControllerLeader {
                 uncommitted.requireCut();
                 uncommitted.runAfterCommit(() -> responder.accept(queries.fetchSequenceCallCounts(sequenceIds)));
             }
+            case ControllerMessage.DeferRebalancing _ -> rebalancing.renewHold();
             case ControllerMessage.FetchStatus _ -> responder.accept(queries.fetchStatus());
             default ->
                 LOG.warn("Ignoring unexpected {} from {}", request.getClass().getName(), sender);

@@ -3,22 +3,40 @@ package io.lockstep.controller.leader;
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.controller.leader.state.MetadataEditor;
 import io.lockstep.controller.leader.state.NodeTracker;
+import io.lockstep.controller.leader.state.RebalancingGate;
+import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.placement.GroupPlanner;
+import io.lockstep.controller.placement.ShardLayoutPlanner;
+import io.lockstep.controller.state.ControllerRecord;
 import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.cluster.Role;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps the placement of the Raft groups current: leader hints, finished moves and new targets. */
 final class GroupTracker {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupTracker.class);
+
     private final Map<Integer, Long> termsByGroupId = new HashMap<>();
     private final MetadataEditor metadata;
     private final NodeTracker nodes;
-    private @Nullable ClusterMetadata plannedMetadata;
+    private final UncommittedState uncommitted;
+    private final RebalancingGate rebalancing;
+    private @Nullable PlanInputs plannedInputs;
 
-    GroupTracker(MetadataEditor metadata, NodeTracker nodes) {
-        this.metadata = metadata;
+    private record PlanInputs(ClusterMetadata metadata, boolean mayRebalance) {}
+
+    GroupTracker(UncommittedState uncommitted, NodeTracker nodes, RebalancingGate rebalancing) {
+        this.uncommitted = uncommitted;
+        this.metadata = uncommitted.metadata();
+        this.rebalancing = rebalancing;
         this.nodes = nodes;
     }
 
@@ -37,13 +55,39 @@ final class GroupTracker {
 
     void updatePlacement() {
         ClusterMetadata current = metadata.current();
-        if (current.equals(plannedMetadata)) {
+        PlanInputs inputs = new PlanInputs(current, rebalancing.isOpen());
+        if (inputs.equals(plannedInputs)) {
             return;
         }
-        plannedMetadata = current;
+        plannedInputs = inputs;
         metadata.putGroup(GroupPlanner.planController(current));
-        for (GroupPlacement shard : GroupPlanner.planShards(current)) {
+        for (GroupPlacement shard :
+                GroupPlanner.planShards(current, updateShardLayout(current), inputs.mayRebalance())) {
             metadata.putGroup(nodes.isLive(shard.leaderId()) ? shard : shard.withLeader(GroupPlacement.NO_LEADER));
         }
+    }
+
+    private List<List<Integer>> updateShardLayout(ClusterMetadata current) {
+        List<ClusterNode> hosts = ShardLayoutPlanner.listHosts(current.nodes().values());
+        Map<Integer, String> zones = new TreeMap<>();
+        hosts.forEach(host -> zones.put(host.nodeId(), host.descriptor().zone()));
+        int replicationFactor = current.settings().replicationFactor();
+        ControllerRecord.ShardLayout stored =
+                uncommitted.recordStore().find(ControllerRecord.ShardLayout.class, Role.SHARD);
+        if (stored != null && stored.hosts().equals(zones) && stored.replicationFactor() == replicationFactor) {
+            return stored.nodeIds();
+        }
+        List<List<Integer>> voters =
+                current.shards().stream().map(GroupPlacement::targetVoters).toList();
+        // The placement of a new cluster, or of one that an earlier release has balanced, needs no move.
+        boolean keepsVoters =
+                hosts.isEmpty() || (stored == null && ShardLayoutPlanner.isComplete(hosts, current.settings(), voters));
+        List<List<Integer>> layout =
+                keepsVoters ? voters : ShardLayoutPlanner.planLayout(hosts, current.settings(), voters);
+        if (!layout.equals(voters)) {
+            LOG.info("Moving shards to {} replicas each on the nodes {}", replicationFactor, zones.keySet());
+        }
+        uncommitted.put(new ControllerRecord.ShardLayout(zones, replicationFactor, layout));
+        return layout;
     }
 }

@@ -9,7 +9,7 @@ import io.lockstep.protocol.cluster.Role;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 
 /** Chooses the voters and the preferred leaders of the Raft groups. */
 public final class GroupPlanner {
@@ -21,11 +21,12 @@ public final class GroupPlanner {
     private GroupPlanner() {}
 
     public static List<GroupPlacement> placeNewShards(Collection<ClusterNode> nodes, ClusterSettings settings) {
-        ReplicaPlacer placer = new ReplicaPlacer(nodes, Role.SHARD, List.of(), _ -> 0);
         List<GroupPlacement> shards = new ArrayList<>();
-        for (int shardId = 0; shardId < settings.shardCount(); shardId++) {
-            shards.add(GroupPlacement.create(shardId, placer.repair(List.of(), settings.replicationFactor())));
+        for (List<Integer> voters :
+                ShardLayoutPlanner.planLayout(ShardLayoutPlanner.listHosts(nodes), settings, List.of())) {
+            shards.add(GroupPlacement.create(shards.size(), voters));
         }
+
         return LeaderPlanner.assignLeaders(nodes, shards);
     }
 
@@ -47,27 +48,35 @@ public final class GroupPlanner {
                 .orElse(GroupPlacement.NO_LEADER));
     }
 
-    /** Returns the next placement of every shard. */
-    public static List<GroupPlacement> planShards(ClusterMetadata metadata) {
+    /** Returns the next placement of every shard on its way to {@code layout}. Unless {@code mayRebalance}, only repairs start. */
+    public static List<GroupPlacement> planShards(
+            ClusterMetadata metadata, List<List<Integer>> layout, boolean mayRebalance) {
         List<GroupPlacement> shards = new ArrayList<>(metadata.shards());
         ReplicaPlacer placer = new ReplicaPlacer(
                 metadata.nodes().values(), Role.SHARD, Lists.transform(shards, GroupPlacement::targetVoters), _ -> 0);
         int replicationFactor = metadata.settings().replicationFactor();
+        Function<GroupPlacement, List<Integer>> repair =
+                shard -> placer.repair(shard.targetVoters(), replicationFactor, layout.get(shard.groupId()));
         // A move whose target has died must be redirected whatever the limit.
-        shards.replaceAll(shard ->
-                shard.isMoving() ? retarget(shard, placer.repair(shard.targetVoters(), replicationFactor)) : shard);
-        startMoves(shards, MAX_REPAIR_MOVES, voters -> placer.repair(voters, replicationFactor));
-        startMoves(shards, MAX_REBALANCING_MOVES, placer::rebalance);
+        shards.replaceAll(shard -> shard.isMoving() ? retarget(shard, repair.apply(shard)) : shard);
+        startMoves(shards, MAX_REPAIR_MOVES, repair);
+        if (mayRebalance) {
+            startMoves(
+                    shards,
+                    MAX_REBALANCING_MOVES,
+                    shard -> placer.moveToward(shard.targetVoters(), layout.get(shard.groupId())));
+        }
+
         return LeaderPlanner.spreadLeaders(metadata.nodes().values(), shards);
     }
 
     private static void startMoves(
-            List<GroupPlacement> shards, int maxMoveCount, UnaryOperator<List<Integer>> planner) {
+            List<GroupPlacement> shards, int maxMoveCount, Function<GroupPlacement, List<Integer>> planner) {
         long moveCount = shards.stream().filter(GroupPlacement::isMoving).count();
         for (int shardId = 0; shardId < shards.size() && moveCount < maxMoveCount; shardId++) {
             GroupPlacement shard = shards.get(shardId);
             if (!shard.isMoving() && shard.leaderId() != GroupPlacement.NO_LEADER) {
-                shards.set(shardId, retarget(shard, planner.apply(shard.targetVoters())));
+                shards.set(shardId, retarget(shard, planner.apply(shard)));
                 moveCount += shards.get(shardId).isMoving() ? 1 : 0;
             }
         }

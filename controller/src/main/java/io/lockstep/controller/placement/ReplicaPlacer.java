@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +39,19 @@ final class ReplicaPlacer {
             Role role,
             List<List<Integer>> replicaSets,
             ToIntFunction<Integer> otherLoad) {
+        this(nodes, role, replicaSets, otherLoad, ClusterNode::isLive);
+    }
+
+    private ReplicaPlacer(
+            Collection<ClusterNode> nodes,
+            Role role,
+            List<List<Integer>> replicaSets,
+            ToIntFunction<Integer> otherLoad,
+            Predicate<ClusterNode> isCandidate) {
         this.nodes = Maps.uniqueIndex(nodes, ClusterNode::nodeId);
         this.role = role;
         this.candidateIds = nodes.stream()
-                .filter(ClusterNode::isLive)
+                .filter(isCandidate)
                 .map(ClusterNode::nodeId)
                 .filter(this::mayHost)
                 .toList();
@@ -48,21 +59,32 @@ final class ReplicaPlacer {
         replicaSets.forEach(replicaCounts::addAll);
     }
 
-    /** Returns whether {@code nodeId} may keep its replicas. One that is only down may, because it usually returns. */
+    /** Returns a placer without replica sets that uses all of {@code hosts}, including those that are down. */
+    static ReplicaPlacer forHosts(Collection<ClusterNode> hosts, Role role, ToIntFunction<Integer> otherLoad) {
+        return new ReplicaPlacer(hosts, role, List.of(), otherLoad, _ -> true);
+    }
+
+    /** See {@link ClusterNode#mayHost}. */
     boolean mayHost(int nodeId) {
         ClusterNode node = nodes.get(nodeId);
-        return node != null && node.hasRole(role) && !node.draining() && node.liveness() != ClusterNode.Liveness.DEAD;
+        return node != null && node.mayHost(role);
     }
 
     /** Returns {@code current} resized to {@code count}. A node that must leave stays until it has a replacement. */
     List<Integer> repair(List<Integer> current, int count) {
+        return repair(current, count, List.of());
+    }
+
+    /** Like {@link #repair(List, int)}, and prefers the nodes of {@code goal} as far as the zone spread allows. */
+    List<Integer> repair(List<Integer> current, int count, List<Integer> goal) {
+
         List<Integer> result =
                 new ArrayList<>(current.stream().filter(this::mayHost).toList());
         while (result.size() > count) {
-            result.remove(/* element */ Collections.max(result, createPreference(result)));
+            result.remove(/* element */ Collections.max(result, createPreference(result, goal)));
         }
         while (result.size() < count) {
-            Integer candidate = findBestCandidate(result);
+            Integer candidate = findBestCandidate(result, goal);
             if (candidate == null) {
                 break;
             }
@@ -84,10 +106,10 @@ final class ReplicaPlacer {
             return current;
         }
         for (Integer source :
-                ImmutableList.sortedCopyOf(createPreference(current).reversed(), current)) {
+                ImmutableList.sortedCopyOf(createPreference(current, List.of()).reversed(), current)) {
             List<Integer> result = new ArrayList<>(current);
             result.remove(/* element */ source);
-            Integer target = findBestCandidate(result);
+            Integer target = findBestCandidate(result, List.of());
             if (target == null || !isUp(target)) {
                 continue;
             }
@@ -101,18 +123,34 @@ final class ReplicaPlacer {
         return current;
     }
 
-    private @Nullable Integer findBestCandidate(List<Integer> members) {
+    /** Returns {@code current} with one replica moved to a node of {@code goal}, if all their nodes are up. */
+    List<Integer> moveToward(List<Integer> current, List<Integer> goal) {
+        if (current.size() != goal.size()
+                || current.containsAll(goal)
+                || !Iterables.all(Iterables.concat(current, goal), this::isUp)) {
+            return current;
+        }
+        List<Integer> result = new ArrayList<>(current);
+        result.add(Iterables.find(goal, nodeId -> !current.contains(nodeId)));
+        List<Integer> leavingIds =
+                current.stream().filter(nodeId -> !goal.contains(nodeId)).toList();
+        result.remove(/* element */ Collections.max(leavingIds, createPreference(result, goal)));
+        return recordChange(current, result);
+    }
+
+    private @Nullable Integer findBestCandidate(List<Integer> members, List<Integer> goal) {
         Set<Integer> excluded = new HashSet<>(members);
         return candidateIds.stream()
                 .filter(nodeId -> !excluded.contains(nodeId))
-                .min(createPreference(members))
+                .min(createPreference(members, goal))
                 .orElse(null);
     }
 
     /** Orders nodes from the best to the worst companion of {@code members}. */
-    private Comparator<Integer> createPreference(List<Integer> members) {
+    private Comparator<Integer> createPreference(List<Integer> members, List<Integer> goal) {
         Multiset<String> zones = countZones(members);
         return Comparator.<Integer>comparingInt(nodeId -> zones.count(getZone(nodeId)))
+                .thenComparing(nodeId -> !goal.contains(nodeId))
                 .thenComparing(byLoad);
     }
 

@@ -11,6 +11,7 @@ import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.UndoValidator;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -154,6 +155,19 @@ public sealed interface ControllerRecord {
 
     /** The nodes, by partition, on which all dataflows should run the role {@code key}. */
     record Layout(Role key, List<List<Integer>> nodeIds) implements ControllerRecord {}
+
+    /**
+     * The voters that each shard should have. They are planned again only when {@code hosts} or {@code replicationFactor} is outdated.
+     *
+     * @param hosts the zone of each node that should have shard replicas, by node id
+     */
+    record ShardLayout(Map<Integer, String> hosts, int replicationFactor, List<List<Integer>> nodeIds)
+            implements ControllerRecord {
+        @Override
+        public Object key() {
+            return Role.SHARD;
+        }
+    }
 
     /** A client session of one gateway process. */
     record Session(int nodeId, long incarnation, long sessionId) {}

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.RebalancingHold;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Message;
@@ -43,6 +44,24 @@ public final class AuditClient {
      * coordinating node fails, the audit restarts on another.
      */
     public Cancellable verifyRelation(int relationId, Consumer<AuditRecord> onFinished, Consumer<SqlError> onError) {
+        Cancellable hold = RebalancingHold.start(rpc.endpoint(), cluster);
+        Cancellable audit = runVerification(
+                relationId,
+                record -> {
+                    hold.cancel();
+                    onFinished.accept(record);
+                },
+                error -> {
+                    hold.cancel();
+                    onError.accept(error);
+                });
+        return () -> {
+            hold.cancel();
+            audit.cancel();
+        };
+    }
+
+    private Cancellable runVerification(int relationId, Consumer<AuditRecord> onFinished, Consumer<SqlError> onError) {
         Address coordinator = AuditPlacement.findCoordinator(cluster.metadata(), relationId);
         if (coordinator == null) {
             onError.accept(new SqlError(SqlState.CANNOT_CONNECT_NOW, "no audit worker is reachable"));
@@ -58,7 +77,7 @@ public final class AuditClient {
                     if (cluster.metadata().isLive(coordinator.nodeId())) {
                         onError.accept(error);
                     } else {
-                        restart.set(verifyRelation(relationId, onFinished, onError));
+                        restart.set(runVerification(relationId, onFinished, onError));
                     }
                 });
         return () -> {

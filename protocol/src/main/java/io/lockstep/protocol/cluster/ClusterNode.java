@@ -50,6 +50,11 @@ public record ClusterNode(
         return descriptor.roles().contains(role);
     }
 
+    /** Returns whether the node may keep replicas of {@code role}. One that is only down may, because it usually returns. */
+    public boolean mayHost(Role role) {
+        return hasRole(role) && !draining && liveness != Liveness.DEAD;
+    }
+
     public boolean isLive() {
         return liveness == Liveness.UP || liveness == Liveness.RECOVERING;
     }

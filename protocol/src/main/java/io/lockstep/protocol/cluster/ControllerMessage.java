@@ -46,6 +46,9 @@ public sealed interface ControllerMessage extends Message {
      */
     record SequenceCallCounts(long[] callCounts, long resetCount) implements ControllerMessage {}
 
+    /** Renews a {@link RebalancingHold}. It has no response. */
+    record DeferRebalancing() implements ControllerMessage {}
+
     record FetchStatus() implements ControllerMessage, Request<ClusterStatus> {}
 
     /**

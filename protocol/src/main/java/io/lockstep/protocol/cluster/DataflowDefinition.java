@@ -4,6 +4,7 @@ import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.SortKey;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable part of a dataflow, which maintains one generation of one index.
@@ -19,6 +20,7 @@ import java.util.List;
  * @param compilerVersion the {@link #COMPILER_VERSION} when the dataflow started
  * @param fanOutBudgetRows how many joined rows a stage may rewrite in a burst before it defers further fan-outs to the end
  *     of a span of {@link MergedCuts}, or 0 if it never does
+ * @param restoreTarget set if the dataflow has no view replicas, and only supplies its initial cut to those of another
  */
 public record DataflowDefinition(
         long id,
@@ -32,7 +34,8 @@ public record DataflowDefinition(
         int projectorPartitions,
         int viewPartitions,
         int compilerVersion,
-        int fanOutBudgetRows) {
+        int fanOutBudgetRows,
+        @Nullable RestoreTarget restoreTarget) {
     /** Increases when the same definition compiles to other operators, and so to other state and frames. */
     public static final int COMPILER_VERSION = 4;
 
@@ -67,7 +70,29 @@ public record DataflowDefinition(
                 projectorPartitions,
                 viewPartitions,
                 COMPILER_VERSION,
-                /* fanOutBudgetRows= */ 0);
+                /* fanOutBudgetRows= */ 0,
+                /* restoreTarget= */ null);
+    }
+
+    /** The view partitions of an active dataflow that have no usable replica. */
+    public record RestoreTarget(long dataflowId, List<Integer> viewPartitions) {}
+
+    /** Returns a definition that computes the same rows from {@code cut} on, for the lost {@code partitions} of this one. */
+    public DataflowDefinition createRestoreSource(long sourceId, Cut cut, List<Integer> partitions) {
+        return new DataflowDefinition(
+                sourceId,
+                relationId,
+                relationName,
+                indexId,
+                plan,
+                keys,
+                flat,
+                cut,
+                projectorPartitions,
+                viewPartitions,
+                compilerVersion,
+                fanOutBudgetRows,
+                new RestoreTarget(id, partitions));
     }
 
     /** Returns whether release 0.3.0 started the dataflow, which then continues only until it meets a long value. */

@@ -90,6 +90,19 @@ public final class DataflowMap extends ForwardingMap<Long, Dataflow> implements 
                 .anyMatch(other -> other.state() == Dataflow.State.BUILDING && other.indexId() == active.indexId());
     }
 
+    /** Returns the dataflow from which the view partition {@code partition} of {@code active} is being restored, if there is one. */
+    public @Nullable DataflowDefinition findRestoreSource(DataflowDefinition active, int partition) {
+        for (Dataflow other : listByRelation(active.relationId())) {
+            DataflowDefinition.RestoreTarget target = other.definition().restoreTarget();
+            if (target != null
+                    && target.dataflowId() == active.id()
+                    && target.viewPartitions().contains(partition)) {
+                return other.definition();
+            }
+        }
+        return null;
+    }
+
     public static DataflowMap fromEncodedForm(Map<Long, Dataflow> dataflows) {
         return new DataflowMap(dataflows);
     }

@@ -10,6 +10,9 @@ import java.util.Objects;
 public final class ReplicaFailures {
     private static final int MAX_MESSAGE_LENGTH = 400;
 
+    /** Reported by a view replica that only lacks a recent enough state. */
+    public static final SqlError INPUT_EXPIRED = create("its input is no longer retained");
+
     private ReplicaFailures() {}
 
     /** Returns a failure that a sibling's state or a rebuild is expected to repair. */
@@ -41,5 +44,10 @@ public final class ReplicaFailures {
 
     public static boolean isSlowStep(SqlError failure) {
         return failure.sqlState().equals(SqlState.LOCK_NOT_AVAILABLE);
+    }
+
+    /** Returns whether {@code failure} is {@link #INPUT_EXPIRED}, with or without the name of its replica. */
+    public static boolean isInputExpired(SqlError failure) {
+        return failure.message().endsWith(INPUT_EXPIRED.message());
     }
 }

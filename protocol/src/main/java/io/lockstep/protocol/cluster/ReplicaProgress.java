@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowsTotal an estimate of the final {@code rowsDone}
  * @param failure why the replica cannot continue without a sibling's state. Once all live replicas of a partition
  *     report one, the controller rebuilds the dataflow under a new id. See {@link ReplicaFailures}.
- * @param readCost the work of all reads that a view replica has served since it started, in rows
+ * @param readCost the rows that a view replica has served since it started, except to audits and other scans at an exact cut
  * @param hasRowErrors whether a view replica stores the error of an expression, with which reads fail
  * @param oldestPinnedCut the oldest pinned cut that a view replica can serve, from the activation of its dataflow on, or {@link #NO_PIN}
  */

@@ -19,4 +19,7 @@ public interface StatusReporter {
 
     /** Adds a thread-safe condition without which this node is reported as recovering. Thread-safe. */
     void addCaughtUpCondition(BooleanSupplier condition);
+
+    /** Like {@link #addCaughtUpCondition}, but it counts only after a start, a pause or a partition, until the node is up. */
+    void addRecoveryCondition(BooleanSupplier condition);
 }

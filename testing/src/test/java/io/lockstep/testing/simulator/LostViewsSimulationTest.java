@@ -2,10 +2,16 @@ package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.stream.StreamMessage;
+import io.lockstep.protocol.view.ReplicaId;
+import io.lockstep.protocol.view.ViewMessage;
+import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.simulation.FaultInjector;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
+import io.lockstep.sql.SqlState;
 import io.lockstep.testing.simulator.SqlClient.Response;
 import io.lockstep.view.durability.ReplicaStore;
 import io.lockstep.view.table.PartitionKey;
@@ -44,6 +50,42 @@ class LostViewsSimulationTest {
         assertThat(response.results().getLast()).containsExactly("7,seven");
         simulation.runFor(Duration.ofSeconds(5));
         assertThat(findStoredDataflowId(0)).isGreaterThan(oldDataflowId);
+    }
+
+    @Test
+    void viewThatNoNodeCanServeMakesNoNodeUnready() throws IOException {
+        cluster.startNodesAndWait();
+        cluster.executeWithRetries("CREATE TABLE items (id bigint PRIMARY KEY)");
+        cluster.executeWithRetries("CREATE MATERIALIZED VIEW ids AS SELECT * FROM items");
+        // The projectors release the start of their output.
+        for (int id = 0; id < 60; id++) {
+            cluster.executeWithRetries("INSERT INTO items VALUES (" + id + ")");
+            simulation.runFor(Duration.ofSeconds(2));
+        }
+        // Without frames from other nodes, the rebuild cannot finish.
+        simulation
+                .network()
+                .setInterceptor((_, _, message) -> message instanceof StreamMessage.Frames ? null : message);
+        for (int nodeId : cluster.nodeIds()) {
+            RpcEndpoint rpc =
+                    RpcEndpoint.bindClient(simulation.node(nodeId).process().network(), 0);
+            for (PartitionKey key :
+                    ReplicaStore.listPartitions(simulation.node(nodeId).disk())) {
+                rpc.endpoint()
+                        .send(
+                                Service.VIEW.addressOn(nodeId),
+                                new ViewMessage.Quarantine(new ReplicaId(key.dataflowId(), key.partition(), nodeId)));
+            }
+        }
+
+        for (int step = 0; step < 1000; step++) {
+            simulation.runFor(Duration.ofMillis(10));
+            assertThat(cluster.nodeIds()).allMatch(cluster::isCaughtUp, "is ready");
+        }
+        simulation.node(2).kill();
+        cluster.startNode(2);
+        simulation.runUntil(() -> cluster.isCaughtUp(2), Duration.ofSeconds(5));
+        assertThat(cluster.executeAndWait(0, "SELECT * FROM ids").sqlState()).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
     }
 
     /** Fails if the files of views move to where the simulator's fault does not find them. */

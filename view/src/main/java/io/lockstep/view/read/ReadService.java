@@ -69,7 +69,9 @@ public final class ReadService implements LocalViews {
         if (page == null) {
             return null;
         }
-        readable.tables().recordRead(page.rowCount());
+        if (!request.isExactCut()) {
+            readable.tables().recordRead(page.rowCount());
+        }
         if (!reader.getLoadedBlocks().isEmpty()) {
             diskReadCounter.increment();
             if (page.next() == null) {

@@ -35,6 +35,7 @@ final class FrameInput {
     private @Nullable Cancellable memoryRequest;
     private List<Frame> takenFrames = List.of();
     private StreamPosition endPosition;
+    private long lastStreamCut = Long.MAX_VALUE;
     private long queuedBytes;
     private boolean isReadingLog;
     private boolean isLogExhausted;
@@ -52,8 +53,10 @@ final class FrameInput {
         return isLogExhausted && frames.isEmpty() && subscription == null;
     }
 
-    void followStream(Subscription stream) {
+    /** Takes the frames of {@code stream} up to the end of {@code lastCut}, and then {@link #needsStream} again. */
+    void followStream(Subscription stream, long lastCut) {
         subscription = stream;
+        lastStreamCut = lastCut;
     }
 
     /** See {@link Subscription#park}. Returns null if a frame has yet to be applied. */
@@ -78,7 +81,10 @@ final class FrameInput {
     /** Queues up to about {@code maxBytes}, as the heap allows. Taking frames from the stream lets the projector send more. */
     void readAhead(long maxBytes) {
         if (subscription != null) {
-            while (queuedBytes < maxBytes && memoryRequest == null && subscription.peek() != null) {
+            while (queuedBytes < maxBytes
+                    && memoryRequest == null
+                    && subscription != null
+                    && subscription.peek() != null) {
                 Frame frame = requireNonNull(subscription.peek());
                 if (reservation.tryAdd(frame)) {
                     queueStreamFrame();
@@ -141,7 +147,18 @@ final class FrameInput {
 
     private void queueStreamFrame() {
         memoryRequest = null;
-        queueFrame(requireNonNull(requireNonNull(subscription).poll()));
+        Frame frame = requireNonNull(requireNonNull(subscription).poll());
+        if (frame.cut() > lastStreamCut) {
+            // The frame shows that the last cut has no changes.
+            reservation.remove(frame);
+            frame = new Frame(lastStreamCut, lastStreamCut, 0, true, new byte[0]);
+            reservation.add(frame);
+        }
+        queueFrame(frame);
+        if (endPosition.cut() > lastStreamCut) {
+            subscription.close();
+            subscription = null;
+        }
     }
 
     private void readLog(MemoryPool pool, int maxBytes) {

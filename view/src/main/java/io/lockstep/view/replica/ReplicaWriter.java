@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * It applies a few frames on the event loop, and a backlog on another thread, so that replicas catch up in parallel. See journal/design/bulk-load.md.
  */
 public final class ReplicaWriter implements StreamSubscriber.Listener {
+    /** The position of a checkpoint within the stream of a restore source, whose frames differ from the replica's own. */
+    static final StreamPosition UNFINISHED_RESTORE = new StreamPosition(-1, 0);
+
     /** One step applies about this much, so that other work on the event loop waits about a millisecond. */
     private static final int SLICE_BYTES = 48 << 10;
 
@@ -47,7 +50,11 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     private final ReplicaContext context;
     private final DataflowDefinition definition;
-    private final StreamId streamId;
+    private final int partition;
+
+    /** The dataflow whose start cut is the first content of the tables: this replica's own, or a restore source. */
+    private final DataflowDefinition origin;
+
     private final Owner owner;
     private final IndexTables tables;
     private final ReplicaTasks tasks;
@@ -79,6 +86,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     ReplicaWriter(
             ReplicaContext context,
             DataflowDefinition definition,
+            DataflowDefinition origin,
             PartitionKey key,
             ReplicaStore store,
             IndexTables tables,
@@ -88,7 +96,8 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         this.definition = definition;
         this.tables = tables;
         this.owner = owner;
-        streamId = StreamId.ofViewPartition(key.dataflowId(), key.partition(), definition.projectorPartitions());
+        this.origin = origin;
+        partition = key.partition();
         nextPosition = checkpoint.position();
         FrameLog log = store.createLog();
         tasks = new ReplicaTasks(context, tables, owner::onCorruption);
@@ -138,6 +147,12 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     boolean isFollowingStream() {
         return input.isFollowingStream();
+    }
+
+    /** Returns whether frames of the restored cut have yet to be taken. */
+    boolean needsRestoreSource() {
+        return origin.id() != definition.id()
+                && nextPosition.cut() <= origin.startCut().number();
     }
 
     boolean isWriting() {
@@ -357,9 +372,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
             input.releaseTakenFrames();
         }
         long completeCut = findCompleteCut();
-        if (!hasPendingChanges
-                && completeCut >= definition.startCut().number()
-                && completeCut > tables.getPublishedCut()) {
+        if (!hasPendingChanges && completeCut >= origin.startCut().number() && completeCut > tables.getPublishedCut()) {
             tables.publish(completeCut);
             ticksWithoutProgress = 0;
         }
@@ -372,7 +385,9 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     private void writeIfDue() {
         if (!isApplyingBatch()) {
-            checkpointer.writeIfDue(nextPosition, context.memory().isNearlyExhausted());
+            checkpointer.writeIfDue(
+                    needsRestoreSource() ? UNFINISHED_RESTORE : nextPosition,
+                    context.memory().isNearlyExhausted());
         }
     }
 
@@ -386,13 +401,22 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     }
 
     private void subscribe() {
-        checkpointer.finishReplay(nextPosition);
+        if (catchUpCut == Long.MAX_VALUE) {
+            checkpointer.finishReplay(nextPosition);
+        }
         catchUpCut = context.cluster().latestCut().number();
-        input.followStream(context.subscriber().subscribe(streamId, nextPosition, this::listProducerNodeIds, this));
-    }
-
-    private List<Integer> listProducerNodeIds() {
-        return context.cluster().metadata().getProjectorNodeIds(definition.id(), streamId.producerPartition());
+        long dataflowId = needsRestoreSource() ? origin.id() : definition.id();
+        StreamId streamId = StreamId.ofViewPartition(dataflowId, partition, definition.projectorPartitions());
+        input.followStream(
+                context.subscriber()
+                        .subscribe(
+                                streamId,
+                                nextPosition,
+                                () -> context.cluster()
+                                        .metadata()
+                                        .getProjectorNodeIds(dataflowId, streamId.producerPartition()),
+                                this),
+                needsRestoreSource() ? origin.startCut().number() : Long.MAX_VALUE);
     }
 
     private void onWriteFinished(@Nullable Exception failure) {

@@ -50,6 +50,7 @@ import org.slf4j.LoggerFactory;
  * RUN      a {@link ReplicaWriter} applies frames; COPY if they are no longer retained, DISCARD on corruption
  * DISCARD  delete the stored state, then COPY
  * COPY     download a sibling's checkpoint, with backoff after failures, then RECOVER; meanwhile the controller sees a failure
+ * RESTORE  from COPY, if the controller has started a restore source: RUN from its start cut, with an empty store
  * REMOVE   from any state: delete the stored state, then REMOVED
  * </pre>
  */
@@ -68,16 +69,19 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     /** A page of a sibling's checkpoint, its entries, and the buffer from which they are written. */
     private static final int DOWNLOAD_HEAP_BYTES = 3 << 20;
 
+    private static final SqlError RESTORE_FAILED = ReplicaFailures.create("its restore lacks frames");
+
     private enum State {
         RECOVER,
         RUN,
         DISCARD,
         COPY,
+        RESTORE,
         REMOVE,
         REMOVED
     }
 
-    private record RestoredState(Checkpoint checkpoint, IndexTables tables) {}
+    private record LoadedState(DataflowDefinition origin, Checkpoint checkpoint, IndexTables tables) {}
 
     private final ReplicaContext context;
     private final DataflowDefinition definition;
@@ -87,6 +91,12 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     private State state = State.RECOVER;
     private @Nullable ReplicaWriter writer;
     private @Nullable SqlError failure;
+
+    /** Set from the start of a restore until a checkpoint includes the restored cut. */
+    private @Nullable DataflowDefinition restoreSource;
+
+    private long lastRestoreSourceId;
+    private boolean isRestoredCheckpointRequested;
     private ReplicaAdmission.Decision admission = new ReplicaAdmission.Wait();
     private int failureCount;
     private long lastFailureNanos;
@@ -138,6 +148,9 @@ public final class ViewReplica implements ReplicaWriter.Owner {
 
     /** Does a bounded amount of work, and returns whether more is ready. */
     public boolean step(boolean acceptsFrames) {
+        if (state == State.RUN && restoreSource != null) {
+            advanceRestore(restoreSource, requireNonNull(writer));
+        }
         if (state == State.RUN) {
             try {
                 return requireNonNull(writer).step(acceptsFrames);
@@ -152,7 +165,8 @@ public final class ViewReplica implements ReplicaWriter.Owner {
             switch (state) {
                 case RECOVER -> recover();
                 case DISCARD -> runBlocking(0, this::deleteStoredState, _ -> advance(State.DISCARD, State.COPY));
-                case COPY -> copySibling();
+                case COPY -> restoreOrCopy();
+                case RESTORE -> restore(requireNonNull(restoreSource));
                 case REMOVE -> runBlocking(0, this::deleteStoredState, _ -> enter(State.REMOVED));
                 case RUN, REMOVED -> {}
             }
@@ -162,7 +176,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
 
     public ReplicaProgress getProgress() {
         ReplicaWriter running = findWriter();
-        if (running == null) {
+        if (running == null || restoreSource != null) {
             reportedCheckpointCut = ReplicaProgress.NO_CUT;
         } else if (context.loop().nowNanos() - holdUntilNanos >= 0) {
             long durableCut = running.getCheckpointer().getDurablePosition().cut() - 1;
@@ -200,7 +214,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     /** Opens the stored checkpoint if projectors still retain the frames after it, and otherwise starts a newer one. */
     public Optional<CheckpointReader> prepareTransfer() {
         ReplicaWriter running = findWriter();
-        if (running == null || !running.isFollowingStream()) {
+        if (running == null || !running.isFollowingStream() || restoreSource != null) {
             return Optional.empty();
         }
         Checkpointer checkpointer = running.getCheckpointer();
@@ -239,7 +253,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
 
     /** Stops serving at once, and replaces the state with a sibling's. */
     public void quarantine(SqlError reason) {
-        if (state == State.RUN || state == State.RECOVER) {
+        if (state == State.RUN || state == State.RECOVER || state == State.RESTORE) {
             failure = reason;
             enter(State.DISCARD);
         }
@@ -247,11 +261,15 @@ public final class ViewReplica implements ReplicaWriter.Owner {
 
     @Override
     public void onPositionNotRetained() {
+        if (restoreSource != null) {
+            quarantine(RESTORE_FAILED);
+            return;
+        }
         LOG.info(
                 "Projectors no longer retain the input of {} of view {}; copying a sibling",
                 key,
                 definition.relationName());
-        failure = ReplicaFailures.create("its input is no longer retained");
+        failure = ReplicaFailures.INPUT_EXPIRED;
         enter(State.COPY);
     }
 
@@ -270,6 +288,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         if (state == State.RUN) {
             requireNonNull(writer).close();
         }
+        restoreSource = next == State.RESTORE || next == State.RUN ? restoreSource : null;
         state = next;
         context.requestStep().run();
     }
@@ -278,7 +297,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     private boolean isStateWorkDue() {
         boolean hasDelayElapsed = context.loop().nowNanos() - retryAtNanos >= 0;
         return switch (state) {
-            case RECOVER, COPY -> hasDelayElapsed && admission instanceof ReplicaAdmission.Run;
+            case RECOVER, COPY, RESTORE -> hasDelayElapsed && admission instanceof ReplicaAdmission.Run;
             case DISCARD -> hasDelayElapsed || !hasDeletionFailed;
             case RUN, REMOVE, REMOVED -> true;
         };
@@ -299,7 +318,8 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         runBlocking(
                 0,
                 this::openStore,
-                rootBytes -> runBlocking(HEAP_BYTES_PER_ROOT_BYTE * rootBytes, this::restoreTables, this::startWriter));
+                rootBytes -> runBlocking(
+                        HEAP_BYTES_PER_ROOT_BYTE * rootBytes, () -> loadTables(definition), this::startWriter));
     }
 
     private long openStore() throws IOException {
@@ -308,23 +328,69 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         return rootBytes;
     }
 
-    private RestoredState restoreTables() throws IOException {
-        long startCut = definition.startCut().number();
+    private LoadedState loadTables(DataflowDefinition origin) throws IOException {
+        long startCut = origin.startCut().number();
         IndexLayout layout = definition.planLayout();
         Checkpoint checkpoint = store.readCheckpoint().orElseGet(() -> Checkpoint.createEmpty(startCut, layout));
+        if (checkpoint.position().equals(ReplicaWriter.UNFINISHED_RESTORE)) {
+            store.delete();
+            store.recover();
+            checkpoint = Checkpoint.createEmpty(startCut, layout);
+        }
         long oldestCut = Math.max(startCut, checkpoint.position().cut() - 1);
-        return new RestoredState(
+        return new LoadedState(
+                origin,
                 checkpoint,
                 new IndexTables(layout, context.memory().getReclaimer(), store, checkpoint.tables(), oldestCut));
     }
 
-    private void startWriter(RestoredState restored) {
-        writer = new ReplicaWriter(context, definition, key, store, restored.tables(), restored.checkpoint(), this);
-        if (state == State.RECOVER) {
+    private void startWriter(LoadedState loaded) {
+        writer = new ReplicaWriter(
+                context, definition, loaded.origin(), key, store, loaded.tables(), loaded.checkpoint(), this);
+        if (state == State.RECOVER || state == State.RESTORE) {
             failure = null;
             enter(State.RUN);
         } else {
             writer.close();
+        }
+    }
+
+    /** Each source is tried once, so that the controller sees the failure of a restore. */
+    private void restoreOrCopy() {
+        DataflowDefinition source =
+                context.cluster().metadata().dataflows().findRestoreSource(definition, key.partition());
+        if (source == null || source.id() == lastRestoreSourceId) {
+            copySibling();
+            return;
+        }
+        lastRestoreSourceId = source.id();
+        restoreSource = source;
+        isRestoredCheckpointRequested = false;
+        enter(State.RESTORE);
+    }
+
+    private void restore(DataflowDefinition source) {
+        runBlocking(
+                0,
+                () -> {
+                    store.delete();
+                    store.recover();
+                    return loadTables(source);
+                },
+                this::startWriter);
+    }
+
+    private void advanceRestore(DataflowDefinition source, ReplicaWriter running) {
+        if (running.needsRestoreSource()) {
+            if (!context.cluster().metadata().dataflows().containsKey(source.id())) {
+                quarantine(RESTORE_FAILED);
+            }
+        } else if (!isRestoredCheckpointRequested) {
+            isRestoredCheckpointRequested = true;
+            running.getCheckpointer().requestCheckpoint();
+        } else if (running.getCheckpointer().getCheckpointPosition().cut()
+                > source.startCut().number()) {
+            restoreSource = null;
         }
     }
 

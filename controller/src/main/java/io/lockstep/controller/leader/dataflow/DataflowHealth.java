@@ -78,6 +78,18 @@ public final class DataflowHealth {
         return positions.isEmpty() ? null : positions.get((positions.size() - 1) / 2);
     }
 
+    /** Returns the newest cut that a live view replica has applied, or {@link ReplicaProgress#NO_CUT}. */
+    long findNewestAppliedCut(Dataflow dataflow) {
+        long newestCut = ReplicaProgress.NO_CUT;
+        for (int partition = 0; partition < dataflow.viewNodeIds().size(); partition++) {
+            for (int nodeId : Iterables.filter(dataflow.viewNodeIds().get(partition), nodes::isLive)) {
+                ReplicaProgress progress = nodes.findProgress(nodeId, dataflow.id(), Role.VIEW, partition);
+                newestCut = progress == null ? newestCut : Math.max(newestCut, progress.appliedCut());
+            }
+        }
+        return newestCut;
+    }
+
     /** Returns the oldest {@link ReplicaProgress#oldestPinnedCut} of the live replicas on {@code nodeIds}, or {@link Dataflow#NEVER}. */
     long findOldestPinnedCut(Dataflow dataflow, int partition, List<Integer> nodeIds) {
         long oldestCut = Dataflow.NEVER;
@@ -177,7 +189,7 @@ public final class DataflowHealth {
         return new Partition(nodeIds.size() - liveCount, liveCount, initializedCount, caughtUpCount, failures);
     }
 
-    private List<Partition> assessRole(Dataflow dataflow, Role role, int maxLagCuts) {
+    List<Partition> assessRole(Dataflow dataflow, Role role, int maxLagCuts) {
         List<List<Integer>> nodeIds = dataflow.getNodeIds(role);
         return IntStream.range(0, nodeIds.size())
                 .mapToObj(

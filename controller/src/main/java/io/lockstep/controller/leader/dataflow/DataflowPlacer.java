@@ -1,6 +1,8 @@
 package io.lockstep.controller.leader.dataflow;
 
+import com.google.common.collect.Streams;
 import io.lockstep.controller.leader.state.NodeTracker;
+import io.lockstep.controller.leader.state.RebalancingGate;
 import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.placement.PartitionPlanner;
 import io.lockstep.controller.state.ControllerRecord;
@@ -14,26 +16,39 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Places new dataflows on the target layout, and moves running ones to it without losing redundancy. */
 public final class DataflowPlacer {
+    private static final Logger LOG = LoggerFactory.getLogger(DataflowPlacer.class);
+
     private final UncommittedState uncommitted;
     private final DataflowHealth health;
     private final ReadLoadMonitor readLoads;
     private final PinRetention pins;
+    private final RebalancingGate rebalancing;
     private @Nullable LayoutInputs plannedInputs;
 
     private record LayoutInputs(
-            ClusterSettings settings, Map<Integer, ClusterNode> nodes, List<ControllerRecord.Layout> layouts) {}
+            ClusterSettings settings,
+            Map<Integer, ClusterNode> nodes,
+            List<ControllerRecord.Layout> layouts,
+            boolean mayRebalance) {}
 
-    public DataflowPlacer(UncommittedState uncommitted, NodeTracker nodes, DataflowHealth health) {
+    public DataflowPlacer(
+            UncommittedState uncommitted, NodeTracker nodes, DataflowHealth health, RebalancingGate rebalancing) {
         this.uncommitted = uncommitted;
+        this.rebalancing = rebalancing;
         this.health = health;
         this.pins = new PinRetention(uncommitted, health);
         this.readLoads = new ReadLoadMonitor(uncommitted, nodes);
@@ -41,7 +56,7 @@ public final class DataflowPlacer {
 
     /** Adds a hidden dataflow and returns its id. Throws 57P03, and changes nothing, if a role has no live node. */
     public long startDataflow(DataflowSpec spec, Cut startCut) {
-        updateLayouts();
+        updateLayouts(/* mayRebalance= */ false);
         List<List<Integer>> projectors = getLiveLayout(Role.PROJECTOR);
         List<List<Integer>> views = spec.indexId() == DataflowDefinition.CHANGE_FEED_INDEX_ID
                 ? List.of(List.of())
@@ -57,8 +72,32 @@ public final class DataflowPlacer {
         return id;
     }
 
+    /** Adds the restore source for {@code partitions} of {@code target}, and gives substitutes to those whose nodes are all down. */
+    void startRestoreSource(Dataflow target, List<Integer> partitions, Cut startCut) {
+        ClusterMetadata metadata = uncommitted.metadata().current();
+        List<List<Integer>> liveViews = PartitionPlanner.selectLiveNodes(metadata, Role.VIEW, target.viewNodeIds());
+        List<List<Integer>> views = Streams.zip(
+                        target.viewNodeIds().stream(),
+                        liveViews.stream(),
+                        (currentIds, liveIds) -> Stream.concat(currentIds.stream(), liveIds.stream())
+                                .distinct()
+                                .sorted()
+                                .toList())
+                .toList();
+        uncommitted.metadata().putDataflow(target.withPlacement(target.projectorNodeIds(), views));
+        long id = uncommitted.allocateRange(ControllerRecord.Counter.DATAFLOW_IDS, 1, 1);
+        uncommitted
+                .metadata()
+                .putDataflow(new Dataflow(
+                        target.definition().createRestoreSource(id, startCut, partitions),
+                        PartitionPlanner.selectLiveNodes(metadata, Role.PROJECTOR, target.projectorNodeIds()),
+                        Collections.nCopies(views.size(), List.of()),
+                        Dataflow.NEVER,
+                        Dataflow.NEVER));
+    }
+
     void updateTargetLayouts() {
-        updateLayouts();
+        updateLayouts(rebalancing.isOpen());
         balanceReadLoad();
     }
 
@@ -83,30 +122,46 @@ public final class DataflowPlacer {
                 .putDataflow(feed.withPlacement(planStep(feed, Role.PROJECTOR, targets), feed.viewNodeIds()));
     }
 
-    private void updateLayouts() {
+    private void updateLayouts(boolean mayRebalance) {
         ClusterMetadata metadata = uncommitted.metadata().current();
         LayoutInputs inputs = new LayoutInputs(
-                metadata.settings(), metadata.nodes(), uncommitted.recordStore().list(ControllerRecord.Layout.class));
+                metadata.settings(),
+                metadata.nodes(),
+                uncommitted.recordStore().list(ControllerRecord.Layout.class),
+                mayRebalance);
         if (inputs.equals(plannedInputs)) {
             return;
         }
         plannedInputs = inputs;
         for (Role role : DataflowHealth.ROLES) {
-            setLayout(role, PartitionPlanner.planLayout(metadata, role, getLayout(role)));
+            setLayout(
+                    role,
+                    PartitionPlanner.planLayout(metadata, role, getLayout(role), mayRebalance),
+                    "the nodes or the settings have changed");
         }
     }
 
     private void balanceReadLoad() {
-        long[] loads = readLoads.pollLoads();
-        if (loads != null) {
+        ClusterMetadata metadata = uncommitted.metadata().current();
+        List<List<Integer>> layout = getLayout(Role.VIEW);
+        long[] loads = readLoads.pollImbalancedLoads(sample -> PartitionPlanner.areReadsImbalanced(layout, sample));
+        if (loads != null
+                && rebalancing.isOpen()
+                && metadata.settings().viewReplicas() == ClusterSettings.AUTOMATIC
+                && layout.stream()
+                        .flatMap(List::stream)
+                        .map(metadata.nodes()::get)
+                        .allMatch(node -> node != null && node.isUp())) {
             setLayout(
                     Role.VIEW,
-                    PartitionPlanner.moveViewReplica(uncommitted.metadata().current(), getLayout(Role.VIEW), loads));
+                    PartitionPlanner.balanceReads(metadata, layout, loads),
+                    "their rows read per second are " + Arrays.toString(loads));
         }
     }
 
-    private void setLayout(Role role, List<List<Integer>> layout) {
+    private void setLayout(Role role, List<List<Integer>> layout, String cause) {
         if (!layout.equals(getLayout(role))) {
+            LOG.info("Placing the {} partitions on the nodes {}, because {}", role, layout, cause);
             uncommitted.put(new ControllerRecord.Layout(role, layout));
         }
     }
@@ -117,10 +172,9 @@ public final class DataflowPlacer {
     }
 
     private List<List<Integer>> getLiveLayout(Role role) {
-        ClusterMetadata metadata = uncommitted.metadata().current();
-        List<List<Integer>> layout = getLayout(role).stream()
-                .map(nodeIds -> nodeIds.stream().filter(metadata::isLive).toList())
-                .toList();
+        List<List<Integer>> layout =
+                PartitionPlanner.selectLiveNodes(uncommitted.metadata().current(), role, getLayout(role));
+
         if (layout.stream().anyMatch(List::isEmpty)) {
             throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "no live node has the role " + role);
         }

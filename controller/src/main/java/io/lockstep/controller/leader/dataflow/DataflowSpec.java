@@ -110,7 +110,8 @@ public record DataflowSpec(
                 projectorPartitions,
                 viewPartitions,
                 DataflowDefinition.COMPILER_VERSION,
-                defersFanOuts ? fanOutBudgetRows : 0);
+                defersFanOuts ? fanOutBudgetRows : 0,
+                /* restoreTarget= */ null);
     }
 
     private boolean needsFlatLayout() {

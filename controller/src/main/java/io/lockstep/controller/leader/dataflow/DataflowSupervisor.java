@@ -8,6 +8,7 @@ import io.lockstep.controller.leader.dataflow.DataflowHealth.Partition;
 import io.lockstep.controller.leader.state.MetadataEditor;
 import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.state.ControllerRecord;
+import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Restarts failed builds, rebuilds dataflows that are lost or have outdated partition counts, and drops retired ones. */
+/** Restarts failed builds, repairs dataflows that are lost or have outdated partition counts, and drops retired ones. */
 public final class DataflowSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(DataflowSupervisor.class);
     private static final SqlError NO_USABLE_REPLICA = ReplicaFailures.create("a partition has no usable replica");
@@ -39,6 +40,7 @@ public final class DataflowSupervisor {
     private final MetadataEditor metadata;
     private final BuildCoordinator builds;
     private final AutomaticRebuilds rebuilds;
+    private final PartitionRestorer restorer;
     private final MissingDataflows missingDataflows;
     private final DataflowPlacer placer;
     private final DataflowHealth health;
@@ -50,12 +52,17 @@ public final class DataflowSupervisor {
     private final ConditionTimer retiredTimer;
 
     public DataflowSupervisor(
-            UncommittedState uncommitted, BuildCoordinator builds, DataflowPlacer placer, DataflowHealth health) {
+            UncommittedState uncommitted,
+            CutChain committedCuts,
+            BuildCoordinator builds,
+            DataflowPlacer placer,
+            DataflowHealth health) {
         this.uncommitted = uncommitted;
         this.metadata = uncommitted.metadata();
         this.builds = builds;
         this.rebuilds = new AutomaticRebuilds(uncommitted, builds);
         this.missingDataflows = new MissingDataflows(uncommitted, builds);
+        this.restorer = new PartitionRestorer(metadata, committedCuts, placer, health);
         this.placer = placer;
         this.health = health;
         this.pins = new PinRetention(uncommitted, health);
@@ -105,6 +112,10 @@ public final class DataflowSupervisor {
     }
 
     private void superviseHidden(Dataflow dataflow) {
+        if (dataflow.definition().restoreTarget() != null) {
+            restorer.superviseSource(dataflow);
+            return;
+        }
         ControllerRecord.Build build = uncommitted.recordStore().list(ControllerRecord.Build.class).stream()
                 .filter(candidate -> candidate.dataflowIds().contains(dataflow.id()))
                 .findFirst()
@@ -141,6 +152,7 @@ public final class DataflowSupervisor {
         boolean isOutdated = hasOutdatedSettings(dataflow);
         if ((failure == null && !isLost && !isOutdated)
                 || metadata.dataflows().isBeingReplaced(dataflow)
+                || (!isOutdated && restorer.tryRestore(dataflow))
                 || !builds.admitsAutomaticRebuild()) {
             return;
         }

@@ -13,15 +13,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives from the heartbeats how much each view partition is read. */
 final class ReadLoadMonitor {
-    private static final long SAMPLE_INTERVAL_NANOS = SECONDS.toNanos(5);
+    private static final long SAMPLE_INTERVAL_NANOS = SECONDS.toNanos(30);
 
-    /** Moving a replica copies a partition, so only a load that lasts for this many samples counts. */
-    private static final int SAMPLE_COUNT = 3;
+    /** Moving a replica copies a partition, so only an imbalance that lasts for this many samples counts. */
+    private static final int SAMPLE_COUNT = 20;
 
     private final UncommittedState uncommitted;
     private final NodeTracker nodes;
@@ -35,8 +36,9 @@ final class ReadLoadMonitor {
         lastSampleNanos = uncommitted.loop().nowNanos();
     }
 
-    /** Returns the lasting {@link ReplicaProgress#readCost} per second of each partition, or null between samples. */
-    long @Nullable [] pollLoads() {
+    /** Returns the mean {@link ReplicaProgress#readCost} per second of each partition, once all recent samples satisfy {@code isImbalanced}. Otherwise returns null. */
+    long @Nullable [] pollImbalancedLoads(Predicate<long[]> isImbalanced) {
+
         long elapsedNanos = uncommitted.loop().nowNanos() - lastSampleNanos;
         if (elapsedNanos < SAMPLE_INTERVAL_NANOS) {
             return null;
@@ -45,15 +47,16 @@ final class ReadLoadMonitor {
         long[] latest = measureLoads(elapsedNanos / 1e9);
         samples.removeIf(sample -> sample.length != latest.length);
         samples.add(latest);
-        return samples.size() < SAMPLE_COUNT
-                ? null
-                : IntStream.range(0, latest.length)
-                        .mapToLong(this::findMinimumLoad)
-                        .toArray();
+        if (samples.size() < SAMPLE_COUNT || !samples.stream().allMatch(isImbalanced)) {
+            return null;
+        }
+        return IntStream.range(0, latest.length)
+                .mapToLong(this::computeMeanLoad)
+                .toArray();
     }
 
-    private long findMinimumLoad(int partition) {
-        return samples.stream().mapToLong(sample -> sample[partition]).min().orElseThrow();
+    private long computeMeanLoad(int partition) {
+        return samples.stream().mapToLong(sample -> sample[partition]).sum() / samples.size();
     }
 
     private long[] measureLoads(double elapsedSeconds) {

@@ -47,6 +47,10 @@ public final class RetentionPolicy {
             number = sampledCutNumbers.removeFirst();
         }
         for (Dataflow dataflow : metadata.dataflows().values()) {
+            if (dataflow.definition().restoreTarget() != null) {
+                // The restored replicas continue their own stream from there.
+                number = Math.min(number, dataflow.definition().startCut().number());
+            }
             long projectorCut = findOldestCheckpoint(dataflow, Role.PROJECTOR);
             // Without any projector the view replicas cannot advance, however long the rebuilds fail.
             if (projectorCut != Long.MAX_VALUE) {
