@@ -136,8 +136,8 @@ class CutChainTest {
     @Test
     void isolatedLeaderDoesNotReportSequenceCallCounts() {
         ControllerCluster cluster = new ControllerCluster(1, 3);
-        cluster.awaitValue(cluster.startChange(
-                new CatalogChange.CreateSequence(new Sequence(0, "s", SqlType.BIGINT, 1, 1, 1, Long.MAX_VALUE, 0, 0))));
+        cluster.awaitValue(cluster.startChange(new CatalogChange.CreateSequence(
+                new Sequence(0, "s", SqlType.BIGINT, 1, 1, 1, Long.MAX_VALUE, 0, 0, 1))));
         int leaderId = cluster.getLeaderId();
         List<Integer> followerIds = List.of((leaderId + 1) % 3, (leaderId + 2) % 3);
         cluster.simulation.network().partition(List.of(leaderId), followerIds);
@@ -158,8 +158,8 @@ class CutChainTest {
     void cutsAndSequenceRangesStayUniqueUnderFaults(long seed) {
         ControllerCluster cluster = new ControllerCluster(seed, 4);
         Simulation simulation = cluster.simulation;
-        cluster.awaitValue(cluster.startChange(
-                new CatalogChange.CreateSequence(new Sequence(0, "s", SqlType.BIGINT, 1, 1, 1, Long.MAX_VALUE, 0, 0))));
+        cluster.awaitValue(cluster.startChange(new CatalogChange.CreateSequence(
+                new Sequence(0, "s", SqlType.BIGINT, 1, 1, 1, Long.MAX_VALUE, 0, 0, 1))));
         simulation
                 .network()
                 .setConditions(new NetworkConditions(Duration.ofMillis(2), 0.03, 0.05, 0.05, Duration.ofMillis(300)));

@@ -54,6 +54,7 @@ public final class SqlState {
     public static final String DEADLOCK_DETECTED = "40P01";
     public static final String INSUFFICIENT_PRIVILEGE = "42501";
     public static final String SYNTAX_ERROR = "42601";
+    public static final String INVALID_NAME = "42602";
     public static final String DUPLICATE_COLUMN = "42701";
     public static final String AMBIGUOUS_COLUMN = "42702";
     public static final String UNDEFINED_COLUMN = "42703";
@@ -68,10 +69,12 @@ public final class SqlState {
     public static final String CANNOT_COERCE = "42846";
     public static final String UNDEFINED_FUNCTION = "42883";
     public static final String GENERATED_ALWAYS = "428C9";
+    public static final String RESERVED_NAME = "42939";
     public static final String UNDEFINED_TABLE = "42P01";
     public static final String UNDEFINED_PARAMETER = "42P02";
     public static final String DUPLICATE_CURSOR = "42P03";
     public static final String DUPLICATE_PREPARED_STATEMENT = "42P05";
+    public static final String DUPLICATE_SCHEMA = "42P06";
     public static final String DUPLICATE_TABLE = "42P07";
     public static final String AMBIGUOUS_PARAMETER = "42P08";
     public static final String INVALID_COLUMN_REFERENCE = "42P10";

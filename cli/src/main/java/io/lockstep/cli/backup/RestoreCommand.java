@@ -12,6 +12,7 @@ import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.analyzer.CatalogRebinder;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.Declaration;
 import io.lockstep.sql.catalog.Sequence;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -56,8 +58,11 @@ public final class RestoreCommand implements Callable<Integer> {
             Catalog existing = database.fetchCatalog();
             Database.checkFeatureVersion(existing);
             Catalog catalog = CatalogRebinder.rebindCatalog(saved, ViewQueryValidator::validate);
-            List<String> relationNames =
-                    existing.getRelations().stream().map(CatalogObject::name).toList();
+            List<String> relationNames = Stream.concat(
+                            existing.getRelations().stream(), existing.listDeclarations(Declaration.class).stream())
+                    .filter(object -> !(object instanceof Declaration.Database))
+                    .map(CatalogObject::name)
+                    .toList();
             checkArgument(
                     relationNames.isEmpty(), "restore needs an empty cluster, but this one has %s", relationNames);
             SchemaRestorer schema = new SchemaRestorer(database, catalog);

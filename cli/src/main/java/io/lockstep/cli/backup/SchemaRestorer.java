@@ -13,6 +13,7 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.Declaration;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.InvalidDefinition;
 import io.lockstep.sql.catalog.Table;
@@ -177,28 +178,19 @@ final class SchemaRestorer {
                 saved.users(),
                 List.of(),
                 saved.featureVersion(),
-                List.of()));
+                List.of(),
+                saved.listDeclarations(Declaration.class)));
     }
 
     /** Omits the defaults that name a view or an index until {@code catalog} has it. */
     private static Catalog omitUnresolvedDefaults(Catalog catalog) {
         return catalog.withDefinitions(catalog.tables().stream()
                 .filter(table -> table.columns().stream().anyMatch(column -> hasUnresolvedDefault(catalog, column)))
-                .<CatalogObject>map(table -> new Table(
-                        table.id(),
-                        table.storageId(),
-                        table.revision(),
-                        table.name(),
-                        table.columns().stream()
-                                .map(column -> hasUnresolvedDefault(catalog, column)
-                                        ? column.withDefault(null, TableColumn.Identity.NONE)
-                                        : column)
-                                .toList(),
-                        table.primaryKeyName(),
-                        table.primaryKey(),
-                        table.checks(),
-                        table.foreignKeys(),
-                        table.localIndexes()))
+                .<CatalogObject>map(table -> table.withColumns(table.columns().stream()
+                        .map(column -> hasUnresolvedDefault(catalog, column)
+                                ? column.withDefault(null, TableColumn.Identity.NONE)
+                                : column)
+                        .toList()))
                 .toList());
     }
 

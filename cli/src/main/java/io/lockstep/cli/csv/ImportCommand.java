@@ -167,7 +167,9 @@ public final class ImportCommand implements Callable<Integer> {
             Table table = catalog.findTable(name);
             checkArgument(table != null, "table \"%s\" does not exist", tableName);
             checkArgument(table.hasPrimaryKey(), "table \"%s\" needs a primary key before its first row", tableName);
-            return table;
+            return table.withColumns(table.columns().stream()
+                    .map(column -> column.withType(catalog.attachEnumValues(column.type())))
+                    .toList());
         }
     }
 

@@ -24,7 +24,9 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Grant;
+import io.lockstep.sql.catalog.Namespace;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.type.SqlType;
@@ -234,6 +236,7 @@ final class ClientHandler implements FrontendHandler {
 
     @Override
     public void onFlush() {
+        session.sequenceValues().discardRequestRanges();
         runStep(executor.flushWrites().thenRun(connection.output()::requestFlush));
     }
 
@@ -274,6 +277,7 @@ final class ClientHandler implements FrontendHandler {
 
     void sendReadyForQuery() {
         char status = executor.finishRequest();
+        session.sequenceValues().discardRequestRanges();
         activity.endRequest(status != 'I');
         ByteWriter out = session.output();
         session.parameters().reportChanges(out);
@@ -300,7 +304,7 @@ final class ClientHandler implements FrontendHandler {
     }
 
     private LoopFuture<Void> reportError(SqlError cause) {
-        SqlError error = hideUnreadableRow(session.transaction().describeFailure(cause));
+        SqlError error = removeSchemas(hideUnreadableRow(session.transaction().describeFailure(cause)));
         session.lane().resources().metrics().countError(error.sqlState());
         boolean endsRequest = connection.sendError(error);
         return session.coordinator().abort().thenRun(() -> {
@@ -308,6 +312,13 @@ final class ClientHandler implements FrontendHandler {
                 sendReadyForQuery();
             }
         });
+    }
+
+    /** Applications compare these fields with the names that they have declared. */
+    private SqlError removeSchemas(SqlError error) {
+        Namespace namespace = new Namespace(session.lane().cluster().metadata().catalog(), List.of());
+        SqlError result = error.table() == null ? error : error.withTable(namespace.getLocalName(error.table()));
+        return error.constraint() == null ? result : result.withConstraint(namespace.getLocalName(error.constraint()));
     }
 
     /** The detail of a constraint violation quotes a row, which a user who may only write must not see. */
@@ -385,7 +396,8 @@ final class ClientHandler implements FrontendHandler {
     private static List<SqlType> resolveTypes(int[] typeOids) {
         List<SqlType> types = new ArrayList<>(typeOids.length);
         for (int oid : typeOids) {
-            SqlType type = SqlType.findByOid(oid);
+            // The type of an enum parameter follows from its use.
+            SqlType type = oid >= Catalog.FIRST_ID ? SqlType.UNKNOWN : SqlType.findByOid(oid);
             if (type == null) {
                 throw SqlException.unsupported("the parameter type with OID " + oid);
             }

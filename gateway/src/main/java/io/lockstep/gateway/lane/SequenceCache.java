@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lockstep.runtime.memory.LruCache;
 
 /**
- * The sequence ranges that this node has reserved. Ranges grow with the rate of use, so occasional inserts leave no
+ * The sequence ranges that a node or a request has reserved. Ranges grow with the rate of use, so occasional inserts leave no
  * gaps and a bulk load rarely calls the controller. Thread-safe.
  */
 public final class SequenceCache {

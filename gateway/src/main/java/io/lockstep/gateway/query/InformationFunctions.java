@@ -14,7 +14,6 @@ import io.lockstep.sql.catalog.User;
 import io.lockstep.sql.system.SystemCatalog;
 import io.lockstep.sql.type.DateTimes;
 import io.lockstep.storage.KeyCodec;
-import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,8 @@ public final class InformationFunctions {
                 hasPrivilege(session, name, arguments);
             default ->
                 SystemCatalog.hasFunction(name)
-                        ? getCatalog(session).callFunction(name, arguments)
+                        ? getCatalog(session)
+                                .callFunction(WorkMeter.callOnLoop(session::getSearchPath), name, arguments)
                         : WorkMeter.callOnLoop(() -> readSession(session, name, arguments));
         };
     }
@@ -43,8 +43,7 @@ public final class InformationFunctions {
         return switch (name) {
             case "version" -> "PostgreSQL " + session.settings().get(Setting.SERVER_VERSION) + " (Lockstep)";
             case "current_database", "current_catalog" -> Session.DATABASE_NAME;
-            case "current_schema" -> "public";
-            case "current_schemas" -> (boolean) arguments[0] ? List.of("pg_catalog", "public") : List.of("public");
+
             case "current_user", "current_role", "session_user", "user" -> session.user();
             case "current_setting" ->
                 arguments.length > 1 && (boolean) arguments[1]
@@ -71,7 +70,8 @@ public final class InformationFunctions {
         Long relationId = isRelation
                 ? (Long)
                         (object instanceof String name
-                                ? committed.callFunction("regclassin", new Object[] {name})
+                                ? committed.callFunction(
+                                        WorkMeter.callOnLoop(session::getSearchPath), "regclassin", new Object[] {name})
                                 : object)
                 : null;
         return user == null

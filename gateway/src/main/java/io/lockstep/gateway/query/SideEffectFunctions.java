@@ -40,6 +40,7 @@ final class SideEffectFunctions {
             case "nextval" -> SideEffectFunctions::advanceSequence;
             case "lockstep.verify" -> SideEffectFunctions::verifyRelation;
             case "setval" -> SideEffectFunctions::setSequence;
+            case "pg_sequence_last_value" -> SideEffectFunctions::fetchLastValue;
             case "currval", "lastval" -> SideEffectFunctions::getCurrentValue;
             case "pg_advisory_lock", "pg_advisory_xact_lock" ->
                 (session, key) -> session.getAdvisoryLocks()
@@ -148,7 +149,9 @@ final class SideEffectFunctions {
     }
 
     private static LoopFuture<Long> takeNextValue(Session session, Sequence sequence) {
-        SequenceCache cache = session.lane().resources().sequences();
+        SequenceCache cache = sequence.isOrdered()
+                ? session.sequenceValues().getRequestRanges()
+                : session.lane().resources().sequences();
         long nowNanos = session.lane().loop().nowNanos();
         long callCount = cache.takeCallCount(sequence.id(), nowNanos);
         if (callCount >= 0) {
@@ -182,8 +185,26 @@ final class SideEffectFunctions {
                 .thenCompose(_ -> session.cancellation()
                         .startOperation(
                                 () -> session.lane().controller().setSequenceCallCount(sequence.id(), callCount)))
-                .thenCompose(_ -> session.sleep(SequenceCache.RANGE_LIFETIME_NANOS))
+                .thenRun(session.sequenceValues()::discardRequestRanges)
+                .thenCompose(
+                        _ -> sequence.isOrdered() ? LoopFuture.DONE : session.sleep(SequenceCache.RANGE_LIFETIME_NANOS))
                 .thenApply(_ -> isCalled ? recordValue(session, sequence, value) : value);
+    }
+
+    /** Returns the last value that any node has reserved, or null before the first. */
+    private static LoopFuture<Long> fetchLastValue(Session session, Object[] arguments) {
+        session.checkAccess(
+                Privilege.READ,
+                List.of(new Grant((int) (long) arguments[0], Grant.Operation.SELECT)),
+                "pg_sequence_last_value()");
+        return useSequence(
+                session,
+                arguments,
+                sequence -> publishSequence(session, sequence)
+                        .thenCompose(_ -> session.cancellation()
+                                .startOperation(() ->
+                                        session.lane().controller().fetchSequenceCallCounts(List.of(sequence.id()))))
+                        .thenApply(counts -> sequence.findLastValue(counts.callCounts()[0])));
     }
 
     private static LoopFuture<Long> getCurrentValue(Session session, Object[] arguments) {

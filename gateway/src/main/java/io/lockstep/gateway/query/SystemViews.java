@@ -8,7 +8,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
-import com.google.common.math.LongMath;
 import com.google.common.net.HostAndPort;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
@@ -181,16 +180,10 @@ public final class SystemViews {
                     long[] callCounts = counts.callCounts();
                     for (int i = 0; i < callCounts.length; i++) {
                         Sequence sequence = sequences.get(i);
-                        rows.add(createRow(
-                                sequence.name(),
-                                callCounts[i] == 0 ? null : computeLastValue(sequence, callCounts[i]),
-                                counts.resetCount()));
+                        rows.add(
+                                createRow(sequence.name(), sequence.findLastValue(callCounts[i]), counts.resetCount()));
                     }
                 });
-    }
-
-    private static long computeLastValue(Sequence sequence, long reservedCount) {
-        return sequence.getClampedValue(LongMath.saturatedSubtract(reservedCount, 1));
     }
 
     private static Stream<Object[]> listShards(ClusterView cluster, boolean isConfirmed) {

@@ -66,12 +66,14 @@ public record CommittedCatalog(Catalog catalog, @Nullable TableLock committingLo
     }
 
     /** Calls a function of {@link SystemCatalog}. Fails with {@link #COMMIT_PENDING} if a running commit decides its result. */
-    public @Nullable Object callFunction(String name, Object[] arguments) {
+    public @Nullable Object callFunction(List<String> searchPath, String name, Object[] arguments) {
         if (committingLock != null
-                && !Objects.equals(findResult(catalog, name, arguments), findResult(nextCatalog, name, arguments))) {
+                && !Objects.equals(
+                        findResult(catalog, searchPath, name, arguments),
+                        findResult(nextCatalog, searchPath, name, arguments))) {
             throw new SqlException(COMMIT_PENDING);
         }
-        return new SystemCatalog(catalog).callFunction(name, arguments);
+        return new SystemCatalog(catalog).callFunction(searchPath, name, arguments);
     }
 
     private static List<Object[]> readRows(Catalog catalog, String viewName) {
@@ -79,9 +81,10 @@ public record CommittedCatalog(Catalog catalog, @Nullable TableLock committingLo
     }
 
     /** Returns the value of a function, or its error. */
-    private static @Nullable Object findResult(Catalog catalog, String name, Object[] arguments) {
+    private static @Nullable Object findResult(
+            Catalog catalog, List<String> searchPath, String name, Object[] arguments) {
         try {
-            return new SystemCatalog(catalog).callFunction(name, arguments);
+            return new SystemCatalog(catalog).callFunction(searchPath, name, arguments);
         } catch (SqlException e) {
             return e.error();
         }

@@ -5,11 +5,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
+import io.lockstep.gateway.lane.SequenceCache;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,18 @@ public final class SequenceValues {
 
     private final SequencedMap<Integer, Long> valuesById = new LinkedHashMap<>();
     private boolean hasUnreportedChange;
+    private @Nullable SequenceCache requestRanges;
+
+    /** Returns the ranges of ordered sequences that the current request has reserved, so that a bulk insert rarely calls the controller. */
+    public SequenceCache getRequestRanges() {
+        requestRanges = Objects.requireNonNullElseGet(requestRanges, SequenceCache::new);
+        return requestRanges;
+    }
+
+    /** Must precede each response, after which the client may have seen later values of other sessions. */
+    public void discardRequestRanges() {
+        requestRanges = null;
+    }
 
     public @Nullable Long findValue(int sequenceId) {
         return valuesById.get(sequenceId);

@@ -139,6 +139,10 @@ public final class Session {
         return parameters.current();
     }
 
+    public List<String> getSearchPath() {
+        return settings().expandSearchPath(user);
+    }
+
     public Transaction transaction() {
         return transaction;
     }

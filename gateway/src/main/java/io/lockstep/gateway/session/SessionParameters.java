@@ -14,6 +14,7 @@ import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.User;
 import io.lockstep.sql.plan.SessionCommand.Isolation;
@@ -59,9 +60,11 @@ public final class SessionParameters {
         this.sequenceMemory = session.connection().memory().createAllocation("sequence values");
     }
 
-    /** Applies the user's defaults and the start-up packet, which together are what RESET restores. */
+    /** Applies the defaults of the database and the user, and the start-up packet, which together are what RESET restores. */
     public void initialize(Map<String, String> startupParameters) {
-        User user = session.lane().cluster().metadata().catalog().findUser(session.user());
+        Catalog catalog = session.lane().cluster().metadata().catalog();
+        catalog.getDatabase().settings().forEach((name, value) -> set(name, value, false));
+        User user = catalog.findUser(session.user());
         if (user != null) {
             user.settings().forEach((name, value) -> set(name, value, false));
         }

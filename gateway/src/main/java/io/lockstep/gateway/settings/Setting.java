@@ -33,8 +33,13 @@ public enum Setting {
     /** Every positive value selects the shortest output that round-trips. */
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", SettingValues.oneOf("1", "2", "3")),
     SEARCH_PATH("search_path", "\"$user\", public", SettingValues::normalizeSearchPath),
+    TRANSACTION_TIMEOUT("transaction_timeout", "0", SettingValues.only("0", "0")),
+    IDLE_SESSION_TIMEOUT("idle_session_timeout", "0", SettingValues.only("0", "0")),
+    DEFAULT_WITH_OIDS("default_with_oids", "off", SettingValues.only("off", "off|false")),
     // Dumps and drivers set these. They configure features that do not exist here, so every value holds.
     CHECK_FUNCTION_BODIES("check_function_bodies", "on", SettingValues::normalizeBoolean),
+    SYNCHRONIZE_SEQSCANS("synchronize_seqscans", "on", SettingValues::normalizeBoolean),
+    ESCAPE_STRING_WARNING("escape_string_warning", "off", SettingValues::normalizeBoolean),
     ROW_SECURITY("row_security", "on", SettingValues::normalizeBoolean),
     JIT("jit", "off", SettingValues::normalizeBoolean),
     XML_OPTION("xmloption", "content", SettingValues.oneOf("content", "document")),

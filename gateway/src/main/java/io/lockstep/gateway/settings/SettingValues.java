@@ -3,8 +3,6 @@ package io.lockstep.gateway.settings;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.errorprone.annotations.Immutable;
@@ -12,6 +10,8 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.type.TimeZones;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +36,8 @@ final class SettingValues {
             TimeUnit.MILLISECONDS,
             "us",
             TimeUnit.MICROSECONDS);
+    private static final Pattern PATH_ELEMENT =
+            Pattern.compile("\\s*(?:\"((?:[^\"]++|\"\")*+)\"|([^\\s,\"]+))\\s*(?:,|$)");
     private static final Pattern HOURS_EAST = Pattern.compile("[+-]?(0?\\d|1[0-5])");
 
     /** Returns the canonical spelling of a value, or null if it is invalid. */
@@ -81,14 +83,24 @@ final class SettingValues {
         };
     }
 
-    static String normalizeSearchPath(String value) {
-        if (!Splitter.on(',')
-                .trimResults(CharMatcher.anyOf(" \""))
-                .splitToList(value)
-                .contains("public")) {
-            throw SqlException.unsupported("a search_path without \"public\"");
+    static @Nullable String normalizeSearchPath(String value) {
+        return parseSearchPath(value) == null ? null : value;
+    }
+
+    /** Returns the comma-separated names, which may be quoted, or null if the syntax is invalid. */
+    static @Nullable List<String> parseSearchPath(String value) {
+        List<String> names = new ArrayList<>();
+        Matcher element = PATH_ELEMENT.matcher(value);
+        for (int start = 0; start < value.stripTrailing().length(); start = element.end()) {
+            if (!element.region(start, value.length()).lookingAt()) {
+                return null;
+            }
+            names.add(
+                    element.group(1) != null
+                            ? element.group(1).replace("\"\"", "\"")
+                            : Ascii.toLowerCase(element.group(2)));
         }
-        return value;
+        return List.copyOf(names);
     }
 
     static @Nullable String normalizeDuration(String value) {

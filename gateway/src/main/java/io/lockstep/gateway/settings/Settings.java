@@ -1,11 +1,14 @@
 package io.lockstep.gateway.settings;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Namespace;
 import io.lockstep.sql.type.Values;
 import java.time.ZoneId;
 import java.util.Arrays;
@@ -17,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable assignment of all configuration parameters, with those that statements need already parsed. */
 public final class Settings {
+    private static final String USER_SCHEMA = "$user";
+    private static final ImmutableList<String> DEFAULT_SEARCH_PATH = ImmutableList.of(USER_SCHEMA, Namespace.PUBLIC);
+
     public static final Settings DEFAULTS = new Settings(ImmutableMap.of());
 
     private static final int MAX_OVERRIDE_COUNT = 128;
@@ -27,6 +33,7 @@ public final class Settings {
 
     private final ImmutableMap<String, String> overrides;
     private final ZoneId timeZone;
+    private final List<String> searchPath;
     private final long waitTimeoutNanos;
     private final long statementTimeoutNanos;
     private final long lockTimeoutNanos;
@@ -39,6 +46,9 @@ public final class Settings {
     private Settings(ImmutableMap<String, String> overrides) {
         this.overrides = overrides;
         timeZone = SettingValues.parseTimeZone(get(Setting.TIME_ZONE));
+        searchPath = overrides.containsKey(Setting.SEARCH_PATH.parameterName())
+                ? requireNonNull(SettingValues.parseSearchPath(get(Setting.SEARCH_PATH)))
+                : DEFAULT_SEARCH_PATH;
         waitTimeoutNanos = parseNanos(Setting.WAIT_TIMEOUT);
         statementTimeoutNanos = parseNanos(Setting.STATEMENT_TIMEOUT);
         lockTimeoutNanos = parseNanos(Setting.LOCK_TIMEOUT);
@@ -116,6 +126,17 @@ public final class Settings {
 
     public ZoneId timeZone() {
         return timeZone;
+    }
+
+    /** Returns the search path as it was set, which may contain {@code $user}. */
+    public List<String> searchPath() {
+        return searchPath;
+    }
+
+    public List<String> expandSearchPath(String userName) {
+        return searchPath.stream()
+                .map(name -> name.equals(USER_SCHEMA) ? userName : name)
+                .toList();
     }
 
     public long waitTimeoutNanos() {

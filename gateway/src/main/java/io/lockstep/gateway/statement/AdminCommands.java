@@ -48,6 +48,11 @@ final class AdminCommands {
                     .withAll(catalog.getUser(userName).settings())
                     .with(name, value);
         }
+        if (change instanceof CatalogChange.SetDatabaseDefault(String name, String value)
+                && name != null
+                && value != null) {
+            var _ = Settings.DEFAULTS.withAll(catalog.getDatabase().settings()).with(name, value);
+        }
         validateViews(change);
         return session.schema()
                 .applyChange(

@@ -8,6 +8,7 @@ import io.lockstep.gateway.query.PageRead;
 import io.lockstep.gateway.query.PreparedQuery;
 import io.lockstep.gateway.query.SystemViews;
 import io.lockstep.gateway.session.ReadFootprint;
+import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.write.PreparedWrite;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.FormatCodes;
@@ -30,7 +31,6 @@ import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.SqlType;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -46,7 +46,7 @@ final class CompiledStatement {
             new BoundStatement(new Command.Query(Plans.SINGLE_ROW, null), "", List.of(), null, true, List.of());
 
     private final Catalog catalog;
-    private final ZoneId timeZone;
+    private final BindingSettings settings;
     private final BoundStatement bound;
     private final Function<Catalog, BoundStatement> rebinder;
     private final Privilege requiredPrivilege;
@@ -59,11 +59,11 @@ final class CompiledStatement {
 
     CompiledStatement(
             Catalog completeCatalog,
-            ZoneId timeZone,
+            BindingSettings settings,
             BoundStatement bound,
             Function<Catalog, BoundStatement> rebinder) {
 
-        this.timeZone = timeZone;
+        this.settings = settings;
         this.bound = bound;
         this.catalog = selectUsedRelations(completeCatalog);
         this.rebinder = rebinder;
@@ -86,8 +86,8 @@ final class CompiledStatement {
         }
     }
 
-    boolean isValidFor(Catalog currentCatalog, ZoneId currentTimeZone) {
-        return catalog.version() == currentCatalog.version() && timeZone.equals(currentTimeZone);
+    boolean isValidFor(Catalog currentCatalog, Session session) {
+        return catalog.version() == currentCatalog.version() && settings.matches(session);
     }
 
     boolean needsCompleteCatalog() {

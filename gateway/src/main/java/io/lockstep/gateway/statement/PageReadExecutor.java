@@ -38,8 +38,7 @@ final class PageReadExecutor {
                         && pageRead.isDeterministic()
                         && prepared.parsed().isSharedCompilation(statement)
                         && statement.isValidFor(
-                                session.lane().cluster().metadata().catalog(),
-                                session.settings().timeZone())
+                                session.lane().cluster().metadata().catalog(), session)
                         && statement.catalog().tableLocks().isEmpty()
                         && statement.requiredPrivilege() == Privilege.READ
                         && (session.hasPrivilege(Privilege.READ)

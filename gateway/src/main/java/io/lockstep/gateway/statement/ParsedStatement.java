@@ -138,7 +138,7 @@ public final class ParsedStatement {
     CompiledStatement findCompiled(Session session, Catalog catalog) {
         return compiled != null
                         && isShareable(session)
-                        && compiled.isValidFor(catalog, session.settings().timeZone())
+                        && compiled.isValidFor(catalog, session)
                         && (catalog.tableLocks().isEmpty() || findConflict(session, compiled) == null)
                 ? compiled
                 : null;
@@ -150,7 +150,7 @@ public final class ParsedStatement {
     }
 
     /**
-     * Binds this statement to {@code catalog} and the session's time zone. If it meets the uncommitted DDL of another
+     * Binds this statement to {@code catalog} and the session's settings. If it meets the uncommitted DDL of another
      * transaction, it waits for the end of that, and binds to a newer catalog.
      */
     LoopFuture<CompiledStatement> compile(Session session, Catalog catalog) {
@@ -158,14 +158,15 @@ public final class ParsedStatement {
         if (cached != null) {
             return LoopFuture.completedFuture(cached);
         }
-        ZoneId timeZone = session.settings().timeZone();
+        BindingSettings settings = BindingSettings.of(session, catalog);
+        List<String> searchPath = session.getSearchPath();
         long timestamp = session.coordinator().getTimestamp();
         boolean isShared = isShareable(session);
         boolean isPrivate = !isShared && !catalog.equals(session.transaction().getPublishedCatalog());
         List<TableLock> locks = session.coordinator().isFailed()
                 ? List.of()
                 : session.schema().tableLocks().listOtherProvisionalLocks(catalog);
-        BindingContext context = new BindingContext(catalog, locks, isPrivate, timeZone, timestamp);
+        BindingContext context = new BindingContext(catalog, locks, isPrivate, settings, searchPath, timestamp);
         LoopFuture<Attempt> outcome = Futures.call(() -> SessionWork.compute(session, () -> tryCompile(context)));
         if (isPrivate) {
             outcome = outcome.exceptionallyCompose(failure -> explainPrivateFailure(session, context, failure));
@@ -236,13 +237,14 @@ public final class ParsedStatement {
             if (conflict != null) {
                 return new Conflict(conflict);
             }
-            ZoneId timeZone = context.timeZone;
+            BindingSettings settings = context.settings;
+            List<String> searchPath = context.searchPath;
             long timestamp = context.timestamp;
             var statement = new CompiledStatement(
                     catalog,
-                    timeZone,
+                    settings,
                     bound,
-                    newer -> bind(new BindingContext(newer, List.of(), false, timeZone, timestamp)));
+                    newer -> bind(new BindingContext(newer, List.of(), false, settings, searchPath, timestamp)));
             return new Compilation(statement, WorkMeter.getCurrent().getAllocatedBytes());
         } catch (SqlException e) {
             TableLock committing = context.committed != null && e.error().equals(CommittedCatalog.COMMIT_PENDING)
@@ -307,7 +309,8 @@ public final class ParsedStatement {
         final List<TableLock> locks;
 
         final boolean isPrivate;
-        final ZoneId timeZone;
+        final BindingSettings settings;
+        final List<String> searchPath;
         final long timestamp;
         boolean hasReadClock;
 
@@ -315,16 +318,23 @@ public final class ParsedStatement {
         @Nullable
         CommittedCatalog committed;
 
-        BindingContext(Catalog catalog, List<TableLock> locks, boolean isPrivate, ZoneId timeZone, long timestamp) {
+        BindingContext(
+                Catalog catalog,
+                List<TableLock> locks,
+                boolean isPrivate,
+                BindingSettings settings,
+                List<String> searchPath,
+                long timestamp) {
             this.catalog = catalog;
             this.locks = locks;
             this.isPrivate = isPrivate;
-            this.timeZone = timeZone;
+            this.settings = settings;
+            this.searchPath = searchPath;
             this.timestamp = timestamp;
         }
 
         BindingContext withCatalog(Catalog other) {
-            return new BindingContext(other, locks, isPrivate, timeZone, timestamp);
+            return new BindingContext(other, locks, isPrivate, settings, searchPath, timestamp);
         }
 
         @Override
@@ -335,7 +345,12 @@ public final class ParsedStatement {
 
         @Override
         public ZoneId getTimeZone() {
-            return timeZone;
+            return settings.timeZone();
+        }
+
+        @Override
+        public List<String> getSearchPath() {
+            return searchPath;
         }
 
         @Override
@@ -346,7 +361,7 @@ public final class ParsedStatement {
             if (committed == null) {
                 committed = CommittedCatalog.create(catalog, locks, isPrivate);
             }
-            return committed.callFunction(name, arguments);
+            return committed.callFunction(searchPath, name, arguments);
         }
     }
 }

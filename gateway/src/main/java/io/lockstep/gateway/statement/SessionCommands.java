@@ -7,6 +7,7 @@ import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.gateway.settings.Setting;
 import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.plan.Command;
@@ -63,6 +64,16 @@ final class SessionCommands {
                 registry.closePortal(name);
             }
             case SessionCommand.CloseCursor _ -> registry.closePortals(true);
+            case SessionCommand.HoldSnapshot _ -> {
+                session.coordinator().checkInBlock("LOCK TABLE");
+                if (!transaction.isolation().holdsOneCut()) {
+                    throw SqlException.unsupported("LOCK TABLE outside a read-only transaction");
+                }
+                return transaction
+                        .isolation()
+                        .acquireSnapshot(true)
+                        .thenAccept(transaction.isolation()::releaseSnapshot);
+            }
             case SessionCommand.DiscardAll _ -> {
                 return discardAll(session, registry);
             }

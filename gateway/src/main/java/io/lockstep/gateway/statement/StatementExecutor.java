@@ -536,7 +536,7 @@ public final class StatementExecutor {
         }
         StatementContext context =
                 new StatementContext(session, caller.parameters().decode());
-        ExpressionFactory factory = new ExpressionFactory(context, (_, _) -> {});
+        ExpressionFactory factory = new ExpressionFactory(context, transaction.getCatalog(), (_, _) -> {});
         return context.runRestartable(() -> context.evaluate(() -> {
             List<Expression> arguments = IntStream.range(0, types.size())
                     .mapToObj(i -> factory.coerce(execute.arguments().get(i), types.get(i), CastContext.ASSIGNMENT))

@@ -27,12 +27,13 @@ public final class CopyTranscoder {
     private final CopyEncoder encoder;
     private final TextCopyDecoder decoder;
 
-    /** With {@code keepsStoredSpaces}, {@code char(n)} values are neither padded nor trimmed. */
+    /** With {@code keepsStoredSpaces}, {@code char(n)} values are neither padded nor trimmed. Enum values keep their sort keys. */
     public CopyTranscoder(Table table, boolean keepsStoredSpaces) {
         columns = table.getVisibleColumns().stream()
                 .map(table.columns()::get)
                 .map(column -> ResultColumn.of(
-                        column.name(), keepsStoredSpaces ? column.type().withPadding() : column.type()))
+                        column.name(),
+                        (keepsStoredSpaces ? column.type().withPadding() : column.type()).withEnumAsText()))
                 .toList();
         encoder = new CopyEncoder(TEXT_OPTIONS, columns, ZoneOffset.UTC);
         decoder = new TextCopyDecoder(TEXT_OPTIONS, table.name(), columns, ZoneOffset.UTC);

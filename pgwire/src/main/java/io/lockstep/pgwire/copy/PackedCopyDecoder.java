@@ -99,7 +99,7 @@ final class PackedCopyDecoder extends CopyDecoder {
             case OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE -> FieldType.LONG;
             case NUMERIC -> FieldType.DECIMAL;
             case REAL, DOUBLE -> FieldType.DOUBLE;
-            case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, JSONB, UNKNOWN, VOID -> FieldType.TEXT;
+            case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, JSONB, ENUM, UNKNOWN, VOID -> FieldType.TEXT;
             case BYTEA -> FieldType.BYTES;
             case UUID -> FieldType.UUID_VALUE;
             case INTERVAL, INT2VECTOR, OIDVECTOR -> FieldType.ARRAY;

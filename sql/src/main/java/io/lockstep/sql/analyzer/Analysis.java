@@ -1,12 +1,15 @@
 package io.lockstep.sql.analyzer;
 
+import com.google.common.collect.Lists;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Namespace;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionFactory;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
@@ -56,9 +59,9 @@ final class Analysis {
             List<SqlType> declaredTypes) {
         this.catalog = catalog;
         this.session = session;
-        relations = new RelationResolver(catalog, systemViews);
-        parameterTypes = new ArrayList<>(declaredTypes);
-        factory = new ExpressionFactory(session, this::setParameterType);
+        relations = new RelationResolver(Namespace.create(catalog, session.getSearchPath()), systemViews);
+        parameterTypes = new ArrayList<>(Lists.transform(declaredTypes, relations::resolveType));
+        factory = new ExpressionFactory(session, catalog, this::setParameterType);
     }
 
     Catalog getCatalog() {
@@ -120,7 +123,8 @@ final class Analysis {
         } else if (parameterTypes.get(index).isUnknown()) {
             inferredParameters.set(index);
         }
-        return new Expression.Parameter(index, parameterTypes.get(index));
+        SqlType type = parameterTypes.get(index);
+        return factory.coerce(new Expression.Parameter(index, type.withEnumAsText()), type, CastContext.EXPLICIT);
     }
 
     /** Records that the statement might mean something else with literals instead of its parameters. */
@@ -140,10 +144,10 @@ final class Analysis {
                 : repeatableSubqueryIds.computeIfAbsent(List.of(kind, plan), _ -> newId);
     }
 
-    /** Returns the types of the parameters seen so far. One that nothing constrains is text. */
+    /** Returns the types of the parameters seen so far. One that nothing constrains is text, and so is an enum. */
     List<SqlType> getParameterTypes() {
         return parameterTypes.stream()
-                .map(type -> type.isUnknown() ? SqlType.TEXT : type)
+                .map(type -> type.isUnknown() ? SqlType.TEXT : type.withEnumAsText())
                 .toList();
     }
 

@@ -16,6 +16,7 @@ import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.ScanQuery;
+import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.plan.ShardKeyFilter;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.syntax.QuerySyntax;
@@ -93,6 +94,10 @@ public final class Analyzer {
                 analysis.getRelations().requireGrant(relationId, Grant.Operation.SELECT);
                 yield BoundCommand.withoutRows(
                         new Command.Subscribe(relationId, subscribe.afterCut(), subscribe.options()));
+            }
+            case Statement.Lock lock -> {
+                lock.names().forEach(analysis.getRelations()::scanRelation);
+                yield BoundCommand.withoutRows(new SessionCommand.HoldSnapshot());
             }
             case Statement.Explain explain ->
                 new BoundCommand(

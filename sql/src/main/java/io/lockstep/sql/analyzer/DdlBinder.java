@@ -8,15 +8,21 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.catalog.Namespace;
 import io.lockstep.sql.catalog.RelationKind;
 import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.parser.SqlParser;
+import io.lockstep.sql.parser.SqlText;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Optimizer;
+import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.syntax.DdlSyntax;
+import io.lockstep.sql.syntax.FromItem;
 import io.lockstep.sql.syntax.RelationName;
 import io.lockstep.sql.syntax.SequenceOptions;
 import io.lockstep.sql.syntax.SortItem;
@@ -24,11 +30,14 @@ import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -53,14 +62,7 @@ final class DdlBinder {
                         name -> new TableBinder(
                                         analysis, Table.of(CatalogObject.UNASSIGNED_ID, name, List.of(), List.of()))
                                 .bind(create.actions()));
-            case DdlSyntax.CreateView create ->
-                create.orReplace() && relations.findRelation(create.name()) != null
-                        ? createCommand(new CatalogChange.ReplaceView(bindView(create, getViewId(create.name()))))
-                        : bindCreate(
-                                create.name(),
-                                create.ifNotExists(),
-                                _ -> createCommand(
-                                        new CatalogChange.CreateView(bindView(create, CatalogObject.UNASSIGNED_ID))));
+            case DdlSyntax.CreateView create -> bindCreateView(create);
             case DdlSyntax.CreateIndex create -> bindCreateIndex(create);
             case DdlSyntax.CreateSequence create ->
                 bindCreate(
@@ -79,6 +81,9 @@ final class DdlBinder {
                         rename.ifExists(),
                         () -> createCommand(
                                 bindRename(relations.getRelation(rename.name(), rename.kind()), rename.newName())));
+            case DdlSyntax.AlterSequence alter ->
+                bindAlter(alter.name(), alter.ifExists(), () -> bindAlterSequence(alter));
+            case DdlSyntax.OnDeclaration declaration -> new DeclarationBinder(analysis).bind(declaration);
             case DdlSyntax.Drop drop -> new DropBinder(analysis).bindDrop(drop);
             case DdlSyntax.Truncate truncate -> new DropBinder(analysis).bindTruncate(truncate);
             case DdlSyntax.RefreshView refresh -> new Command.RefreshView(getViewId(refresh.name()));
@@ -95,13 +100,26 @@ final class DdlBinder {
         }
         if (command instanceof Command.Ddl bound && bound.change() != null) {
             DefinitionLimits.checkChange(catalog, bound.change());
+            if (!relations.getExtendedSchemas().isEmpty()) {
+                Stream<CatalogChange> requirements =
+                        relations.getExtendedSchemas().stream().map(CatalogChange.RequireSchema::new);
+                return new Command.Ddl(
+                        new CatalogChange.Batch(Stream.concat(requirements, Stream.of(bound.change()))
+                                .toList()),
+                        bound.notices(),
+                        bound.rowChecks());
+            }
         }
         return command;
     }
 
     private Command bindCreate(RelationName name, boolean ifNotExists, Function<String, Command> binder) {
-        if (relations.findRelation(name) == null) {
-            return binder.apply(RelationResolver.getNewName(name));
+        String storedName = relations.getNewName(name);
+        if (catalog.findObject(storedName) == null) {
+            return binder.apply(storedName);
+        }
+        if (catalog.findRelation(storedName) == null) {
+            throw new SqlException(SqlState.DUPLICATE_OBJECT, "type \"" + name.name() + "\" already exists");
         }
         String message = "relation \"" + name.name() + "\" already exists";
         if (!ifNotExists) {
@@ -116,6 +134,78 @@ final class DdlBinder {
                 : binder.get();
     }
 
+    private Command bindCreateView(DdlSyntax.CreateView create) {
+        String storedName = relations.getNewName(create.name());
+        if (create.orReplace() && catalog.findRelation(storedName) != null) {
+            int id = getViewId(
+                    new RelationName(Namespace.PUBLIC, storedName, create.name().position()));
+            return createCommand(new CatalogChange.ReplaceView(qualifyText(bindView(create, id), storedName)));
+        }
+        return bindCreate(
+                create.name(),
+                create.ifNotExists(),
+                name -> createCommand(new CatalogChange.CreateView(
+                        qualifyText(bindView(create, CatalogObject.UNASSIGNED_ID), name))));
+    }
+
+    /** The stored text must mean the same without this session's search path. */
+    private View qualifyText(View view, String storedName) {
+        String sql = view.sql();
+        if (!relations.getNamespace().listSearchedSchemas().equals(Namespace.DEFAULT_SEARCH_PATH)) {
+            Analysis textAnalysis = new Analysis(catalog, Map.of(), analysis.getSession(), List.of());
+            var _ = new QueryBinder(textAnalysis, Scope.EMPTY).bind(SqlParser.parseQuery(sql));
+            Map<FromItem.Named, String> names = new HashMap<>();
+            textAnalysis.getRelationReferences().stream()
+                    .filter(reference -> reference.name().schema() == null)
+                    .forEach(reference -> names.put(
+                            reference,
+                            relations
+                                    .getNamespace()
+                                    .formatQualifiedName(relations
+                                            .getTableOrView(reference.name())
+                                            .name())));
+            sql = SqlText.replaceNames(sql, names, Map.of());
+        }
+        return new View(view.id(), storedName, view.columns(), view.plan(), sql, view.isFlat());
+    }
+
+    private Command bindAlterSequence(DdlSyntax.AlterSequence alter) {
+        Sequence sequence = (Sequence) relations.getRelation(alter.name(), RelationKind.SEQUENCE);
+        if (alter.cacheSize() != null) {
+            sequence = sequence.withCacheSize(alter.cacheSize());
+        }
+        if (alter.type() != null) {
+            if (!alter.type().isInteger()
+                    || alter.type().length() < sequence.type().length()) {
+                throw SqlException.unsupported(
+                        "changing a sequence's type from " + sequence.type() + " to " + alter.type());
+            }
+            sequence = sequence.withType(alter.type());
+        }
+        return createCommand(new CatalogChange.ReplaceSequence(
+                alter.ownerColumn() == null ? sequence : changeOwner(sequence, alter.ownerColumn())));
+    }
+
+    private Sequence changeOwner(Sequence sequence, List<String> columnName) {
+        Table table = columnName.isEmpty() ? null : relations.getTable(RelationName.ofColumn(columnName));
+        Sequence owned = table == null
+                ? sequence.withOwner(0, 0)
+                : sequence.withOwner(table.id(), RelationResolver.getColumn(table, columnName.getLast()));
+        if (owned.equals(sequence)) {
+            return sequence;
+        }
+        if ((sequence.ownerTableId() != 0
+                        && catalog.getTable(sequence.ownerTableId())
+                                        .columns()
+                                        .get(sequence.ownerColumn())
+                                        .identity()
+                                != TableColumn.Identity.NONE)
+                || (table != null && catalog.findOwnedSequence(table.id(), owned.ownerColumn()) != null)) {
+            throw SqlException.unsupported("changing the sequence of a serial or identity column");
+        }
+        return owned;
+    }
+
     private int getViewId(RelationName name) {
         return relations.getRelation(name, RelationKind.MATERIALIZED_VIEW).id();
     }
@@ -126,6 +216,9 @@ final class DdlBinder {
                 new QueryBinder(analysis, Scope.EMPTY).bind(create.query()).withColumnNames(create.columnNames());
         if (query.columns().isEmpty()) {
             throw SqlException.unsupported("a view without columns");
+        }
+        if (Plans.containsExpression(query.plan(), KeyTypes::parsesEnum)) {
+            throw SqlException.unsupported("a cast from text to an enum in a materialized view");
         }
         RelationResolver.checkDistinctColumns(Lists.transform(query.columns(), ResultColumn::name));
         List<ResultColumn> columns = query.columns().stream()
@@ -152,11 +245,18 @@ final class DdlBinder {
         }
         RelationResolver.checkDistinctColumns(columnNames);
         String name = create.name() != null
-                ? create.name()
+                ? relations.getNewSiblingName(relation.name(), create.name())
                 : generateName(
-                        relation.name(), columnNames, "idx", candidate -> catalog.findRelation(candidate) != null);
+                        relations.getNamespace().getLocalName(relation.name()),
+                        columnNames,
+                        "idx",
+                        localName -> relations.getNewSiblingName(relation.name(), localName),
+                        candidate -> catalog.findRelation(candidate) != null);
         return bindCreate(
-                new RelationName(null, name, 0),
+                new RelationName(
+                        relations.getNamespace().getSchemaName(name),
+                        relations.getNamespace().getLocalName(name),
+                        0),
                 create.ifNotExists(),
                 _ -> addIndex(
                         relation,
@@ -180,7 +280,8 @@ final class DdlBinder {
         return createCommand(new CatalogChange.CreateIndex(index));
     }
 
-    private CatalogChange bindRename(CatalogObject relation, String newName) {
+    private CatalogChange bindRename(CatalogObject relation, String localName) {
+        String newName = relations.getNewSiblingName(relation.name(), localName);
         if (relation instanceof Table table) {
             TableDraft draft = new TableDraft(table);
             draft.name = newName;
@@ -228,28 +329,34 @@ final class DdlBinder {
                 minValue,
                 maxValue,
                 CatalogObject.UNASSIGNED_ID,
-                ownerColumn);
+                ownerColumn,
+                options.cacheSize());
     }
 
     /** Returns a name such as {@code orders_status_idx}, with a number appended if that one is taken. */
     static String generateName(
-            String relationName, List<String> columnNames, String suffix, Predicate<String> isTaken) {
+            String relationName,
+            List<String> columnNames,
+            String suffix,
+            UnaryOperator<String> toStoredName,
+            Predicate<String> isTaken) {
         String stem =
                 Stream.concat(Stream.of(relationName), columnNames.stream()).collect(Collectors.joining("_"));
         for (int attempt = 0; ; attempt++) {
             String ending = "_" + suffix + (attempt == 0 ? "" : attempt);
-            String name = Identifiers.truncate(stem, Identifiers.MAX_BYTE_LENGTH - ending.length()) + ending;
+            String name = toStoredName.apply(
+                    Identifiers.truncate(stem, Identifiers.MAX_BYTE_LENGTH - ending.length()) + ending);
             if (!isTaken.test(name)) {
                 return name;
             }
         }
     }
 
-    private static Command createCommand(CatalogChange change) {
+    static Command createCommand(CatalogChange change) {
         return new Command.Ddl(change, List.of(), List.of());
     }
 
-    private static Command createSkip(String reason) {
+    static Command createSkip(String reason) {
         return new Command.Ddl(null, List.of(reason + ", skipping"), List.of());
     }
 }

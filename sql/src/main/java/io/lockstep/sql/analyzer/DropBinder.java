@@ -41,11 +41,22 @@ final class DropBinder {
         for (RelationName name : drop.names()) {
             if (drop.ifExists() && relations.findRelation(name) == null) {
                 notices.add(drop.kind() + " \"" + name + "\" does not exist, skipping");
+            } else if (drop.kind() == RelationKind.INDEX && relations.findRelation(name) == null) {
+                throw new SqlException(SqlState.UNDEFINED_OBJECT, "index \"" + name + "\" does not exist");
             } else {
                 dropRelation(relations.getRelation(name, drop.kind()));
             }
         }
-        if (drop.isCascade()) {
+        return finishDrop(drop.isCascade());
+    }
+
+    void addNotice(String notice) {
+        notices.add(notice);
+    }
+
+    /** Returns the command for the calls of {@link #dropRelation}. */
+    Command.Ddl finishDrop(boolean isCascade) {
+        if (isCascade) {
             dropDependents();
         }
         return createCommand(Stream.concat(
@@ -54,9 +65,15 @@ final class DropBinder {
                 .toList());
     }
 
-    private void dropRelation(CatalogObject relation) {
+    void dropRelation(CatalogObject relation) {
         if ((relation instanceof Index index && index.isConstraint())
-                || (relation instanceof Sequence sequence && sequence.ownerTableId() != 0)) {
+                || (relation instanceof Sequence sequence
+                        && sequence.ownerTableId() != 0
+                        && catalog.getTable(sequence.ownerTableId())
+                                        .columns()
+                                        .get(sequence.ownerColumn())
+                                        .identity()
+                                != TableColumn.Identity.NONE)) {
             throw new SqlException(
                             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                             "cannot drop %s %s because a constraint or column requires it"
@@ -92,6 +109,12 @@ final class DropBinder {
         }
         for (int ordinal : table.getVisibleColumns()) {
             TableColumn column = table.columns().get(ordinal);
+            if (column.type().enumType() != null
+                    && droppedIds.contains(column.type().enumType().id())) {
+                throw SqlException.unsupported("a DROP that cascades to column \"" + column.name() + "\" of table \""
+                                + table.name() + "\"")
+                        .withHint("Drop the column first.");
+            }
             if (column.getReferencedRelationIds().stream().anyMatch(droppedIds::contains)) {
                 getDraft(table.id()).columns.set(ordinal, column.withDefault(null, TableColumn.Identity.NONE));
                 notices.add("drop cascades to default value for column " + column.name() + " of table " + table.name());

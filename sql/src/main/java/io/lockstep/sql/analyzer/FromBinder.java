@@ -17,6 +17,7 @@ import io.lockstep.sql.system.SystemCatalog;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -170,6 +171,14 @@ final class FromBinder {
         if (call.name().equals("unnest") && call.arguments().size() > 1) {
             return terms.getCalls().bindPlainArguments(call);
         }
+        Collection<String> columnFunctions =
+                SetReturningFunctions.getColumnFunctions(call.name()).values();
+        if (!columnFunctions.isEmpty()) {
+            List<Expression> arguments = terms.getCalls().bindPlainArguments(call);
+            return columnFunctions.stream()
+                    .map(function -> analysis.getFactory().createCall(function, arguments))
+                    .toList();
+        }
         Expression value = terms.getCalls().bindPlainCall(call);
         return List.of(
                 SetReturningFunctions.contains(call.name())
@@ -179,7 +188,10 @@ final class FromBinder {
 
     private BoundQuery unnestArrays(Plan input, List<Expression> arrays, Term.Call call, String columnName) {
         if (arrays.size() > 1) {
-            return SetReturningFunctions.unnestSideBySide(analysis.getFactory(), input, arrays);
+            return SetReturningFunctions.unnestSideBySide(analysis.getFactory(), input, arrays)
+                    .withColumnNames(SetReturningFunctions.getColumnFunctions(call.name())
+                            .keySet()
+                            .asList());
         }
         Expression array = arrays.getFirst();
         ResultColumn element = ResultColumn.of(

@@ -6,6 +6,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.Declaration;
 import io.lockstep.sql.catalog.Grant;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Privilege;
@@ -61,7 +62,7 @@ final class GrantBinder {
     }
 
     Command bindUsage(DdlSyntax.GrantUsage usage) {
-        usage.schemas().forEach(relations::checkSchema);
+        usage.schemas().forEach(relations.getNamespace()::checkSchema);
         usage.userNames().stream().filter(name -> !name.equals("public")).forEach(catalog::getUser);
         return new Command.Ddl(null, List.of(), List.of());
     }
@@ -84,8 +85,9 @@ final class GrantBinder {
         return Stream.concat(
                         syntax.relations().stream().map(name -> relations.getRelation(name, kinds)),
                         syntax.schemas().stream()
-                                .flatMap(schema -> relations.listRelations(schema).stream())
+                                .flatMap(schema -> relations.getNamespace().listMembers(schema).stream())
                                 .filter(relation -> !(relation instanceof Index)
+                                        && !(relation instanceof Declaration)
                                         && (relation instanceof Sequence) == syntax.isOnSequences()))
                 .toList();
     }

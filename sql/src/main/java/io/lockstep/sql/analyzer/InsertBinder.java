@@ -133,7 +133,8 @@ final class InsertBinder {
         List<Integer> columns = resolveColumns(copy.columns());
         List<ResultColumn> fields = columns.stream()
                 .map(table.columns()::get)
-                .map(column -> ResultColumn.of(column.name(), column.type()))
+                .map(column ->
+                        ResultColumn.of(column.name(), analysis.getCatalog().attachEnumValues(column.type())))
                 .toList();
         List<Expression> row = expandRow(columns, createParameters(Lists.transform(fields, ResultColumn::type), 0));
         Command.Write write = createWrite(row, null, List.of(), null, columns.size());
@@ -242,15 +243,16 @@ final class InsertBinder {
         if (syntax.constraint() == null && syntax.columns().isEmpty()) {
             return OnConflict.ANY_CONSTRAINT;
         }
+        String constraint = syntax.constraint() == null
+                ? null
+                : analysis.getRelations().getNamespace().toSiblingName(table.name(), syntax.constraint());
         Set<Integer> columns = ImmutableSet.copyOf(RelationResolver.getColumns(table, syntax.columns()));
-        if (table.primaryKeyName().equals(syntax.constraint())
-                || columns.equals(ImmutableSet.copyOf(table.primaryKey()))) {
+        if (table.primaryKeyName().equals(constraint) || columns.equals(ImmutableSet.copyOf(table.primaryKey()))) {
             return OnConflict.PRIMARY_KEY;
         }
         for (Index index : table.localIndexes()) {
             if (index.isUnique()
-                    && (index.name().equals(syntax.constraint())
-                            || columns.equals(ImmutableSet.copyOf(index.getColumns())))) {
+                    && (index.name().equals(constraint) || columns.equals(ImmutableSet.copyOf(index.getColumns())))) {
                 return index.id();
             }
         }

@@ -10,6 +10,7 @@ import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,6 +30,13 @@ final class KeyTypes {
                         .withHint("Use a scalar instead, such as extract(epoch FROM value) or value ->> 'field'.");
             }
         }
+    }
+
+    /** Returns whether {@code node} parses an enum, which a stored definition must not: it would miss later labels. */
+    static boolean parsesEnum(Expression node) {
+        return node instanceof Expression.Cast cast
+                && cast.type().kind() == TypeKind.ENUM
+                && cast.operand().type().kind() != TypeKind.ENUM;
     }
 
     /** Returns an expression whose keys are in the order of {@code value}, and equal where it is. */

@@ -1,35 +1,44 @@
 package io.lockstep.sql.analyzer;
 
+import com.google.common.collect.Iterables;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.Grant;
+import io.lockstep.sql.catalog.Namespace;
 import io.lockstep.sql.catalog.RelationKind;
+import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.syntax.RelationName;
 import io.lockstep.sql.system.SystemCatalog;
+import io.lockstep.sql.type.SqlType;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Resolves relation names. Users' relations are all in the schema {@code public}. */
+/** Resolves the names of relations and types, and records what a statement needs of them. */
 final class RelationResolver {
+    private final Namespace namespace;
     private final Catalog catalog;
+    private final Set<String> extendedSchemas = new TreeSet<>();
     private final Map<String, List<ResultColumn>> systemViews;
     private final Set<Grant> requiredGrants = new LinkedHashSet<>();
     private int writtenTableId;
     private boolean expandsViews;
 
-    RelationResolver(Catalog catalog, Map<String, List<ResultColumn>> systemViews) {
-        this.catalog = catalog;
+    RelationResolver(Namespace namespace, Map<String, List<ResultColumn>> systemViews) {
+        this.namespace = namespace;
+        this.catalog = namespace.catalog();
         this.systemViews = systemViews;
     }
 
@@ -57,20 +66,22 @@ final class RelationResolver {
         return List.copyOf(requiredGrants);
     }
 
-    void checkSchema(String schema) {
-        if (!schema.equals("public")) {
-            throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + schema + "\" does not exist");
-        }
+    Namespace getNamespace() {
+        return namespace;
     }
 
-    List<CatalogObject> listRelations(String schema) {
-        checkSchema(schema);
-        return catalog.getRelations();
+    SqlType resolveType(SqlType type) {
+        return namespace.resolveType(type);
+    }
+
+    /** Returns the schemas other than {@code public} in which the statement creates objects. */
+    Set<String> getExtendedSchemas() {
+        return extendedSchemas;
     }
 
     @Nullable
     CatalogObject findRelation(RelationName name) {
-        return name.isInUserSchema() ? catalog.findRelation(name.name()) : null;
+        return namespace.findRelation(name.schema(), name.name());
     }
 
     CatalogObject getRelation(RelationName name, RelationKind... allowedKinds) {
@@ -111,6 +122,9 @@ final class RelationResolver {
         if (systemScan != null) {
             return systemScan;
         }
+        if (findRelation(name) instanceof Sequence sequence) {
+            return readSequence(sequence);
+        }
         CatalogObject relation = getTableOrView(name);
         requireGrant(relation.id(), Grant.Operation.SELECT);
         Plan scan = relation instanceof Table table
@@ -118,6 +132,29 @@ final class RelationResolver {
                 : Plans.scanView((View) relation);
         return new BoundQuery(
                 expandsViews ? Plans.expandScans(scan, catalog) : scan, catalog.getColumns(relation.id()));
+    }
+
+    private static BoundQuery readSequence(Sequence sequence) {
+        Plan lastValue = new Plan.Project(
+                Plans.SINGLE_ROW,
+                List.of(new Expression.Call(
+                        "pg_sequence_last_value(regclass)",
+                        List.of(new Expression.Literal((long) sequence.id(), SqlType.REGCLASS)),
+                        SqlType.BIGINT)));
+        Expression value = Plans.getColumnReferences(lastValue).getFirst();
+        return new BoundQuery(
+                new Plan.Project(
+                        lastValue,
+                        List.of(
+                                new Expression.Coalesce(
+                                        List.of(value, new Expression.Literal(sequence.start(), SqlType.BIGINT)),
+                                        SqlType.BIGINT),
+                                new Expression.Literal(0L, SqlType.BIGINT),
+                                new Expression.Not(new Expression.IsNull(value)))),
+                List.of(
+                        ResultColumn.of("last_value", SqlType.BIGINT),
+                        ResultColumn.of("log_cnt", SqlType.BIGINT),
+                        ResultColumn.of("is_called", SqlType.BOOLEAN)));
     }
 
     private @Nullable BoundQuery findSystemRelation(RelationName name) {
@@ -131,14 +168,37 @@ final class RelationResolver {
                         new Plan.SystemScan(qualifiedName, Plans.getOrdinals(columns.size()), columns), columns);
     }
 
-    /** Returns the unqualified name of a relation that is to be created. */
-    static String getNewName(RelationName name) {
-        if (!name.isInUserSchema()) {
-            throw new SqlException(
-                    SqlState.INVALID_SCHEMA_NAME,
-                    "cannot create \"" + name + "\": the only schema for relations is \"public\"");
+    /** Returns the stored name of an object that is to be created. */
+    String getNewName(RelationName name) {
+        String schema =
+                name.schema() != null ? name.schema() : Iterables.getFirst(namespace.listSearchedSchemas(), null);
+        if (schema == null) {
+            throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in");
         }
-        return name.name();
+        namespace.checkSchema(schema);
+        String storedName = Namespace.toStoredName(schema, name.name());
+        if (!namespace.getSchemaName(storedName).equals(schema)) {
+            throw new SqlException(
+                    SqlState.RESERVED_NAME,
+                    "the name \"" + name.name() + "\" starts with the name of a schema and a dot");
+        }
+        if (!schema.equals(Namespace.PUBLIC)) {
+            extendedSchemas.add(schema);
+        }
+        return storedName;
+    }
+
+    /** Like {@link #getNewName}, for an object that belongs in the schema of the relation {@code storedName}. */
+    String getNewSiblingName(String storedName, RelationName name) {
+        String schema = namespace.getSchemaName(storedName);
+        if (name.schema() != null && !name.schema().equals(schema)) {
+            throw SqlException.unsupported("creating \"" + name + "\" outside the schema of its table");
+        }
+        return getNewSiblingName(storedName, name.name());
+    }
+
+    String getNewSiblingName(String storedName, String localName) {
+        return getNewName(new RelationName(namespace.getSchemaName(storedName), localName, 0));
     }
 
     static int getColumn(Table table, String name) {

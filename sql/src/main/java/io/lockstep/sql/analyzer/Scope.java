@@ -3,10 +3,12 @@ package io.lockstep.sql.analyzer;
 import com.google.common.collect.ImmutableMap;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.syntax.Term;
+import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +109,10 @@ record Scope(List<Field> fields, @Nullable Correlation correlation, Map<String, 
                 return candidate;
             }
         }
+        Field tableOid = name.name().equals("tableoid") ? findTableOid(name.qualifier()) : null;
+        if (tableOid != null) {
+            return tableOid;
+        }
         boolean hasRelation = name.qualifier() != null
                 && fields.stream().anyMatch(candidate -> candidate.isVisibleAs(name.qualifier()));
         if (correlation != null && !hasRelation) {
@@ -125,6 +131,25 @@ record Scope(List<Field> fields, @Nullable Correlation correlation, Map<String, 
                                 "column " + name.qualifier() + "." + name.name() + " does not exist")
                         : createMissingRelationError(name.qualifier());
         throw error.withPosition(name.position());
+    }
+
+    /** Returns PostgreSQL's hidden column {@code tableoid} of a system relation. Its first column is null only in an outer join. */
+    private @Nullable Field findTableOid(@Nullable String qualifier) {
+        List<Field> firstColumns = fields.stream()
+                .filter(field -> field.isVisibleAs(qualifier)
+                        && field.column().attributeNumber() == 1
+                        && field.column().relationId() < Catalog.FIRST_ID)
+                .toList();
+        if (firstColumns.size() != 1) {
+            return null;
+        }
+        Field first = firstColumns.getFirst();
+        Expression oid = new Expression.Case(
+                List.of(new Expression.IsNull(first.value())),
+                List.of(new Expression.Literal(null, SqlType.OID)),
+                new Expression.Literal((long) first.column().relationId(), SqlType.OID),
+                SqlType.OID);
+        return new Field(first.qualifier(), ResultColumn.of("tableoid", SqlType.OID), oid, false);
     }
 
     @Nullable

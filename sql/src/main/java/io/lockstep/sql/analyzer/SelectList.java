@@ -7,6 +7,7 @@ import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.syntax.QuerySyntax;
 import io.lockstep.sql.syntax.SelectItem;
 import io.lockstep.sql.syntax.Term;
+import io.lockstep.sql.type.EnumReference;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,9 +80,16 @@ record SelectList(List<Expression> values, List<ResultColumn> columns) {
         };
     }
 
+    private static String getTypeName(SqlType type) {
+        EnumReference enumType = type.enumType();
+        return enumType == null
+                ? type.kind().catalogName()
+                : enumType.name().substring(enumType.name().indexOf('.') + 1);
+    }
+
     private static String getFallbackName(Term term) {
         return term instanceof Term.Cast cast
-                ? cast.type().kind().catalogName()
+                ? getTypeName(cast.type())
                 : term instanceof Term.Case ? "case" : "?column?";
     }
 }

@@ -1,5 +1,6 @@
 package io.lockstep.sql.analyzer;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
@@ -24,7 +25,19 @@ final class SetReturningFunctions {
             regexp_split_to_table string_to_table pg_partition_ancestors
             """ + EXPAND_ARRAY);
 
+    /** The functions that return records. Each column, by name, is an array that another function computes. */
+    private static final ImmutableMap<String, ImmutableMap<String, String>> COLUMN_FUNCTIONS = ImmutableMap.of(
+            "jsonb_each", ImmutableMap.of("key", "jsonb_object_keys", "value", "lockstep.jsonb_values"),
+            "jsonb_each_text", ImmutableMap.of("key", "jsonb_object_keys", "value", "lockstep.jsonb_values_text"),
+            "pg_options_to_table",
+                    ImmutableMap.of("option_name", "lockstep.option_names", "option_value", "lockstep.option_values"));
+
     private SetReturningFunctions() {}
+
+    /** Returns an empty map unless {@code name} returns records. */
+    static ImmutableMap<String, String> getColumnFunctions(String name) {
+        return COLUMN_FUNCTIONS.getOrDefault(name, ImmutableMap.of());
+    }
 
     static boolean contains(String name) {
         return NAMES.contains(name);

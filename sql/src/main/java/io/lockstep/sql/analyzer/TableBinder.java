@@ -18,6 +18,7 @@ import io.lockstep.sql.parser.SqlParser;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.syntax.RelationName;
 import io.lockstep.sql.syntax.SourceTerm;
 import io.lockstep.sql.syntax.TableAction;
 import io.lockstep.sql.syntax.Term;
@@ -87,7 +88,8 @@ final class TableBinder {
                 draft.updateColumn(
                         draft.getColumn(rename.column()),
                         column -> column.withName(requireUnusedName(rename.newName())));
-            case TableAction.SetType set -> widenType(draft.getColumn(set.column()), set.type());
+            case TableAction.SetType set ->
+                widenType(draft.getColumn(set.column()), analysis.getRelations().resolveType(set.type()));
             case TableAction.SetNotNull set ->
                 deferredConstraints.add(() -> constraints.setNotNull(draft.getColumn(set.column()), set.isNotNull()));
             case TableAction.SetDefault set ->
@@ -117,7 +119,10 @@ final class TableBinder {
                     SqlState.TOO_MANY_COLUMNS,
                     "tables can have at most " + MAX_COLUMN_COUNT + " columns, including dropped ones");
         }
-        draft.columns.add(TableColumn.of(requireUnusedName(add.column()), requireStorable(add.type()), false));
+        draft.columns.add(TableColumn.of(
+                requireUnusedName(add.column()),
+                requireStorable(analysis.getRelations().resolveType(add.type())),
+                false));
         add.constraints().forEach(this::applyAction);
         TableColumn column = draft.columns.getLast();
         Expression defaultValue = column.defaultValue();
@@ -142,7 +147,7 @@ final class TableBinder {
                 || (element.isObjectIdentifier() && !element.is(TypeKind.OID))) {
             throw SqlException.unsupported("a column of type " + type);
         }
-        return type;
+        return type.withoutEnumValues();
     }
 
     private void dropColumn(TableAction.DropColumn drop) {
@@ -254,6 +259,9 @@ final class TableBinder {
                 || !Expressions.getReferencedColumns(value).isEmpty()) {
             throw SqlException.unsupported("a subquery or column reference in a DEFAULT expression");
         }
+        if (Expressions.anyMatch(convertDefault(value, column), KeyTypes::parsesEnum)) {
+            throw SqlException.unsupported("a cast from text to an enum in a DEFAULT expression");
+        }
         // A sequence is stored by id, so that the default survives its renaming and prevents its removal.
         return Expressions.rewrite(
                 convertDefault(value, column),
@@ -271,13 +279,21 @@ final class TableBinder {
     private void addIdentity(TableAction.AddIdentity add) {
         int ordinal = draft.getColumn(add.column());
         TableColumn column = draft.columns.get(ordinal);
-        if (column.identity() != TableColumn.Identity.NONE || column.defaultValue() != null) {
+        if (column.identity() != TableColumn.Identity.NONE
+                || column.defaultValue() != null
+                || analysis.getCatalog().findOwnedSequence(draft.toTable().id(), ordinal) != null) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "column \"" + column.name() + "\" already has a default or an identity");
+                    "column \"" + column.name() + "\" already has a default, an identity or a sequence");
         }
+        RelationName declaredName = add.options().name();
         draft.newSequences.add(DdlBinder.createSequence(
-                constraints.generateName(List.of(ordinal), "seq"), add.options(), column.type(), ordinal));
+                declaredName == null
+                        ? constraints.generateName(List.of(ordinal), "seq")
+                        : analysis.getRelations().getNewSiblingName(draft.name, declaredName),
+                add.options(),
+                column.type(),
+                ordinal));
         draft.columns.set(ordinal, column.withDefault(null, add.identity()));
         deferredConstraints.add(() -> constraints.setNotNull(ordinal, true));
     }

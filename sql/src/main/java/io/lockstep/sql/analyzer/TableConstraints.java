@@ -11,6 +11,7 @@ import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.ExpressionSource;
 import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.catalog.Namespace;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.expression.ComparisonOperator;
@@ -22,6 +23,7 @@ import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
+import io.lockstep.sql.syntax.RelationName;
 import io.lockstep.sql.syntax.TableAction;
 import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
@@ -98,9 +100,12 @@ final class TableConstraints {
     }
 
     static Expression bindCheck(Analysis analysis, Table table, Term term) {
-        Scope scope = Scope.EMPTY.withFields(WriteTarget.createFields(table, table.name(), 0));
+        Scope scope = Scope.EMPTY.withFields(WriteTarget.createFields(
+                table, analysis.getRelations().getNamespace().getLocalName(table.name()), 0));
         Expression condition = new TermBinder(analysis, scope, "check constraints").bindCondition(term);
-        if (Expressions.containsSubquery(condition) || !Expressions.isDeterministic(condition)) {
+        if (Expressions.containsSubquery(condition)
+                || !Expressions.isDeterministic(condition)
+                || Expressions.anyMatch(condition, KeyTypes::parsesEnum)) {
             throw SqlException.unsupported("a subquery or a function that is not immutable in a check constraint");
         }
         return condition;
@@ -127,8 +132,7 @@ final class TableConstraints {
 
     void addForeignKey(TableAction.AddForeignKey add) {
         Table child = draft.toTable();
-        boolean isNewSelfReference = !draft.mayHaveRows()
-                && RelationResolver.getNewName(add.parent()).equals(draft.name);
+        boolean isNewSelfReference = !draft.mayHaveRows() && namesDraft(add.parent());
         Table parent = isNewSelfReference ? child : analysis.getRelations().getTable(add.parent());
         List<Integer> childColumns = RelationResolver.getColumns(child, add.columns());
         List<Integer> parentColumns = add.parentColumns().isEmpty()
@@ -168,8 +172,18 @@ final class TableConstraints {
                         .withConstraint(name));
     }
 
+    private boolean namesDraft(RelationName name) {
+        Namespace namespace = analysis.getRelations().getNamespace();
+        String schema = namespace.getSchemaName(draft.name);
+        return name.name().equals(namespace.getLocalName(draft.name))
+                && (name.schema() == null
+                        ? namespace.searchPath().contains(schema)
+                        : name.schema().equals(schema));
+    }
+
     /** Returns whether the constraint existed. */
-    boolean dropConstraint(String name) {
+    boolean dropConstraint(String localName) {
+        String name = toStoredName(localName);
         if (!draft.primaryKey.isEmpty() && name.equals(draft.primaryKeyName)) {
             throw SqlException.unsupported("dropping a primary key")
                     .withHint("Rows are sharded and stored by it. Copy them to a new table instead.");
@@ -209,20 +223,25 @@ final class TableConstraints {
     }
 
     private String chooseName(@Nullable String declaredName, List<Integer> columns, String suffix) {
-        if (declaredName != null && hasConstraint(declaredName)) {
+        if (declaredName != null && hasConstraint(toStoredName(declaredName))) {
             throw new SqlException(
                     SqlState.DUPLICATE_OBJECT,
                     "constraint \"%s\" for relation \"%s\" already exists".formatted(declaredName, draft.name));
         }
-        return declaredName != null ? declaredName : generateName(columns, suffix);
+        return declaredName != null ? toStoredName(declaredName) : generateName(columns, suffix);
     }
 
     String generateName(List<Integer> columns, String suffix) {
         return DdlBinder.generateName(
-                draft.name,
+                analysis.getRelations().getNamespace().getLocalName(draft.name),
                 Lists.transform(columns, ordinal -> draft.columns.get(ordinal).name()),
                 suffix,
+                this::toStoredName,
                 name -> hasConstraint(name) || analysis.getCatalog().findRelation(name) != null);
+    }
+
+    private String toStoredName(String localName) {
+        return analysis.getRelations().getNamespace().toSiblingName(draft.name, localName);
     }
 
     private boolean hasConstraint(String name) {

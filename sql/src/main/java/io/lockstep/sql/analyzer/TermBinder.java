@@ -101,8 +101,10 @@ final class TermBinder {
                 new Expression.ArrayConstructor(
                         bindAll(Lists.transform(
                                 array.elements(), element -> new Term.Cast(element, type.elementType()))),
-                        type);
-            case Term.Cast cast -> factory.coerce(bind(cast.operand()), cast.type(), CastContext.EXPLICIT);
+                        analysis.getRelations().resolveType(type));
+            case Term.Cast cast ->
+                factory.coerce(
+                        bind(cast.operand()), analysis.getRelations().resolveType(cast.type()), CastContext.EXPLICIT);
             case Term.ArrayValue array -> factory.createArray(bindAll(array.elements()));
             case Term.Call call -> calls.bindCall(call);
             case Term.WindowCall call -> calls.bindWindowCall(call);

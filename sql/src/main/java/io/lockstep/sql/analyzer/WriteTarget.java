@@ -114,7 +114,7 @@ final class WriteTarget {
     Expression getDefault(int ordinal) {
         TableColumn column = table.columns().get(ordinal);
         Sequence sequence = analysis.getCatalog().findOwnedSequence(table.id(), ordinal);
-        if (sequence != null) {
+        if (sequence != null && column.identity() != TableColumn.Identity.NONE) {
             return coerceToColumn(
                     analysis,
                     analysis.getFactory()

@@ -6,7 +6,10 @@ import com.google.common.collect.Iterables;
 import io.lockstep.runtime.codec.EncodedAs;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.expression.BindingRules;
 import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.type.EnumReference;
+import io.lockstep.sql.type.SqlType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,7 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One immutable version of the schema and the users. Every collection is sorted by id. */
-public final class Catalog implements EncodedAs<Catalog.Contents> {
+public final class Catalog implements EncodedAs<Catalog.Contents>, BindingRules {
     /** PostgreSQL's first OID for user objects; clients take lower ones for built-in objects. */
     public static final int FIRST_ID = 16384;
 
@@ -38,12 +41,13 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
             List.of(),
             List.of(),
             FeatureVersion.LATEST,
+            List.of(),
             List.of()));
 
     /** The ids from {@code firstId} to {@code endId - 1}. */
     public record IdRange(int firstId, int endId) {}
 
-    /** The stored form of a catalog. Earlier releases store no {@code skippedIds}. */
+    /** The stored form of a catalog. Earlier releases store no {@code skippedIds} or {@code declarations}. */
     public record Contents(
             long version,
             int nextId,
@@ -54,9 +58,14 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
             List<User> users,
             List<TableLock> tableLocks,
             int featureVersion,
-            @Nullable List<IdRange> skippedIds) {
+            @Nullable List<IdRange> skippedIds,
+            List<Declaration> declarations) {
+        public Contents {
+            declarations = Objects.requireNonNullElse(declarations, List.of());
+        }
+
         public List<CatalogObject> listDefinitions() {
-            return ImmutableList.copyOf(Iterables.concat(tables, views, indexes, sequences));
+            return ImmutableList.copyOf(Iterables.concat(tables, views, indexes, sequences, declarations));
         }
     }
 
@@ -122,7 +131,8 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
                 users,
                 tableLocks,
                 featureVersion,
-                skippedIds);
+                skippedIds,
+                listDeclarations(Declaration.class));
     }
 
     public long version() {
@@ -149,6 +159,37 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
 
     public Collection<Sequence> sequences() {
         return relations.sequences().values();
+    }
+
+    public <T extends Declaration> List<T> listDeclarations(Class<T> type) {
+        return ImmutableList.copyOf(Iterables.filter(relations.declarations().values(), type));
+    }
+
+    /** Returns the enums that a table or view uses. */
+    public List<CatalogObject> listEnums(CatalogObject relation) {
+        return listDefinitions(Relations.listEnumIds(relation));
+    }
+
+    public Declaration.Database getDatabase() {
+        return findDefinition(Declaration.Database.ID) instanceof Declaration.Database database
+                ? database
+                : Declaration.Database.DEFAULT;
+    }
+
+    public Declaration.@Nullable Comment findComment(long objectId, long attributeNumber) {
+        return findObject(Declaration.Comment.createName(objectId, attributeNumber))
+                        instanceof Declaration.Comment comment
+                ? comment
+                : null;
+    }
+
+    @Override
+    public SqlType attachEnumValues(SqlType type) {
+        return type.enumType() != null
+                        && findDefinition(type.enumType().id())
+                                instanceof Declaration.EnumType(int id, String name, List<String> values)
+                ? type.withEnumType(new EnumReference(id, name, values))
+                : type;
     }
 
     public List<User> users() {
@@ -414,7 +455,24 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
     }
 
     public @Nullable CatalogObject findRelation(String name) {
+        CatalogObject object = findObject(name);
+        return object instanceof Declaration ? null : object;
+    }
+
+    /** Returns the relation or {@link Declaration} with the stored name {@code name}. */
+    public @Nullable CatalogObject findObject(String name) {
         return relations.byName().get(name);
+    }
+
+    /** Returns the relations and the declarations. */
+    List<CatalogObject> listObjects() {
+        return ImmutableList.copyOf(
+                Iterables.concat(getRelations(), relations.declarations().values()));
+    }
+
+    boolean hasObjectIn(Declaration.Schema schema) {
+        String next = relations.byName().higherKey(schema.name());
+        return next != null && next.startsWith(schema.name());
     }
 
     public @Nullable CatalogObject findRelation(int id) {

@@ -30,10 +30,31 @@ public sealed interface CatalogChange {
 
     record CreateSequence(Sequence sequence) implements CatalogChange {}
 
+    /** Replaces the definition of a sequence, which keeps its counter. */
+    record ReplaceSequence(Sequence sequence) implements CatalogChange {}
+
+    record CreateSchema(String schemaName) implements CatalogChange {}
+
+    /** Fails if the schema has been dropped, which would leave the other changes of a batch to create objects in {@code public}. */
+    record RequireSchema(String schemaName) implements CatalogChange {}
+
+    record CreateEnum(Declaration.EnumType type) implements CatalogChange {}
+
+    /** See {@link Declaration.EnumType#addLabel}. */
+    record AddEnumLabel(int typeId, String label, @Nullable String neighbor, boolean isBefore)
+            implements CatalogChange {}
+
+    /** Replaces the comment on the same object. An empty text removes it. */
+    record SetComment(Declaration.Comment comment) implements CatalogChange {}
+
+    /** Like {@link SetUserDefault}, for the sessions of all users. */
+    record SetDatabaseDefault(
+            @Nullable String parameterName, @Nullable String value) implements CatalogChange {}
+
     /** Renames a view, a dataflow-maintained index or a sequence. */
     record Rename(int id, String newName) implements CatalogChange {}
 
-    /** Drops a table, view, dataflow-maintained index or sequence, with the indexes and sequences that it owns. */
+    /** Drops a table, view, dataflow-maintained index, sequence, enum or schema, with the indexes, sequences and comments that it owns. */
     record Drop(int id) implements CatalogChange {}
 
     /** A change that no rollback undoes, so a transaction applies it only when it commits. */

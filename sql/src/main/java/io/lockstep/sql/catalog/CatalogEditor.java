@@ -55,6 +55,24 @@ final class CatalogEditor {
             case CatalogChange.CreateIndex(Index index) -> put(index.withIds(assignId(index.id()), index.relationId()));
             case CatalogChange.CreateSequence(Sequence sequence) ->
                 put(sequence.withIdentity(nextId++, sequence.name(), 0));
+            case CatalogChange.ReplaceSequence(Sequence sequence) ->
+                put(sequence.withIdentity(
+                        sequence.id(), get(Sequence.class, sequence.id()).name(), sequence.ownerTableId()));
+            case CatalogChange.CreateSchema(String name) ->
+                createSchema(new Declaration.Schema(nextId++, Declaration.Schema.createPrefix(name)));
+            case CatalogChange.RequireSchema(String name) -> new Namespace(build(0), List.of()).checkSchema(name);
+            case CatalogChange.CreateEnum(Declaration.EnumType type) -> {
+                put(new Declaration.EnumType(nextId, type.name(), type.values()));
+                nextId += 2;
+            }
+            case CatalogChange.AddEnumLabel add ->
+                put(get(Declaration.EnumType.class, add.typeId())
+                        .addLabel(add.label(), add.neighbor(), add.isBefore()));
+            case CatalogChange.SetComment(Declaration.Comment comment) -> setComment(comment);
+            case CatalogChange.SetDatabaseDefault set -> {
+                Declaration.Database database = build(0).getDatabase();
+                put(new Declaration.Database(changeSetting(database.settings(), set.parameterName(), set.value())));
+            }
             case CatalogChange.Rename(int id, String newName) -> rename(id, newName);
             case CatalogChange.Drop(int id) -> drop(id);
             case CatalogChange.CreateUser(String name, String verifier, Privilege privilege) ->
@@ -151,7 +169,8 @@ final class CatalogEditor {
         for (Table table : saved.tables()) {
             put(table.withStorageId(find(table.id()) instanceof Table existing ? existing.storageId() : nextId++));
         }
-        Stream.of(saved.views(), saved.indexes(), saved.sequences())
+        remove(Declaration.Database.ID);
+        Stream.of(saved.views(), saved.indexes(), saved.sequences(), saved.listDeclarations(Declaration.class))
                 .flatMap(Collection::stream)
                 .forEach(this::put);
         // Existing users keep their ids, which identify their sessions, even if a saved relation has the same id.
@@ -173,16 +192,17 @@ final class CatalogEditor {
         }
         for (Sequence sequence : listOwned(table.id(), Sequence.class, Sequence::ownerTableId)) {
             TableColumn column = table.columns().get(sequence.ownerColumn());
-            if (column.identity() == TableColumn.Identity.NONE) {
-                remove(sequence.id());
-            } else if (column.type().length() > sequence.type().length()) {
-                // Unlike in PostgreSQL this includes serial columns, because there is no ALTER SEQUENCE ... AS.
+            boolean hadIdentity = current.columns().get(sequence.ownerColumn()).identity() != TableColumn.Identity.NONE;
+            if (column.isDropped() || (hadIdentity && column.identity() == TableColumn.Identity.NONE)) {
+                drop(sequence.id());
+            } else if (hadIdentity && column.type().length() > sequence.type().length()) {
+                // Unlike in PostgreSQL this includes serial columns.
                 put(sequence.withType(column.type()));
             }
         }
         for (Index index : listOwned(table.id(), Index.class, Index::relationId)) {
             if (!table.getVisibleColumns().containsAll(index.getColumns())) {
-                remove(index.id());
+                drop(index.id());
             }
         }
         putTable(
@@ -218,6 +238,31 @@ final class CatalogEditor {
         newSequences.forEach(sequence -> put(sequence.withIdentity(nextId++, sequence.name(), id)));
     }
 
+    private void createSchema(Declaration.Schema schema) {
+        Catalog current = build(0);
+        if (current.findObject(schema.name()) == null && current.hasObjectIn(schema)) {
+            throw new SqlException(
+                    SqlState.DUPLICATE_SCHEMA,
+                    "the name of a relation in schema \"public\" starts with \"" + schema.name() + "\"");
+        }
+        put(schema);
+    }
+
+    private void setComment(Declaration.Comment comment) {
+        int ownerId = get(CatalogObject.class, comment.ownerId()).id();
+        Declaration.Comment current = build(0).findComment(comment.objectId(), comment.attributeNumber());
+        if (!comment.text().isEmpty()) {
+            put(new Declaration.Comment(
+                    current == null ? nextId++ : current.id(),
+                    ownerId,
+                    comment.objectId(),
+                    comment.attributeNumber(),
+                    comment.text()));
+        } else if (current != null) {
+            remove(current.id());
+        }
+    }
+
     private void replaceView(View view) {
         View current = get(View.class, view.id());
         for (int i = 0; i < current.columns().size(); i++) {
@@ -249,8 +294,9 @@ final class CatalogEditor {
 
     private void drop(int id) {
         remove(get(CatalogObject.class, id).id());
-        listOwned(id, Index.class, Index::relationId).forEach(index -> remove(index.id()));
-        listOwned(id, Sequence.class, Sequence::ownerTableId).forEach(sequence -> remove(sequence.id()));
+        listOwned(id, Index.class, Index::relationId).forEach(index -> drop(index.id()));
+        listOwned(id, Sequence.class, Sequence::ownerTableId).forEach(sequence -> drop(sequence.id()));
+        listOwned(id, Declaration.Comment.class, Declaration.Comment::ownerId).forEach(comment -> remove(comment.id()));
     }
 
     private int assignId(int requestedId) {

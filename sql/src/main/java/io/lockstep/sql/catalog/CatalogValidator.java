@@ -45,14 +45,42 @@ final class CatalogValidator {
         Iterables.filter(affected, Table.class).forEach(validator::checkTable);
         Iterables.filter(affected, View.class).forEach(view -> validator.checkView(view, new HashSet<>()));
         Iterables.filter(affected, Index.class).forEach(validator::checkIndex);
+        Iterables.filter(affected, Sequence.class).forEach(validator::checkSequence);
+        affected.forEach(validator::checkEnumsExist);
+        Iterables.filter(previous.listDefinitions(changedIds), Declaration.Schema.class)
+                .forEach(validator::checkDroppedSchema);
+    }
+
+    private void checkSequence(Sequence sequence) {
+        if (sequence.ownerTableId() != 0) {
+            checkColumnsExist(sequence.ownerTableId(), List.of(sequence.ownerColumn()), "sequence " + sequence.name());
+        }
+    }
+
+    private void checkEnumsExist(CatalogObject relation) {
+        for (int id : Relations.listEnumIds(relation)) {
+            if (catalog.findDefinition(id) == null) {
+                throw createDependencyError(
+                        "type "
+                                + Catalog.requireFound(previous.findDefinition(id), id)
+                                        .name(),
+                        RelationKind.of(relation) + " " + relation.name());
+            }
+        }
+    }
+
+    private void checkDroppedSchema(Declaration.Schema schema) {
+        if (catalog.findObject(schema.name()) == null && catalog.hasObjectIn(schema)) {
+            throw createDependencyError("schema " + schema.getSchemaName(), "an object in it");
+        }
     }
 
     /** Returns the changed relations, and the unchanged ones that have the name of one of them. */
     private List<CatalogObject> listPossibleDuplicates(Set<Integer> changedIds) {
-        List<CatalogObject> changed = catalog.retainRelations(changedIds).getRelations();
+        List<CatalogObject> changed = catalog.retainRelations(changedIds).listObjects();
         Catalog replaced = previous.retainRelations(changedIds);
         Stream<CatalogObject> unchanged = changed.stream()
-                .map(relation -> previous.findRelation(relation.name()))
+                .map(relation -> previous.findObject(relation.name()))
                 .filter(Objects::nonNull)
                 .filter(relation -> replaced.findRelation(relation.id()) == null);
         return Stream.concat(changed.stream(), unchanged).toList();
@@ -61,7 +89,7 @@ final class CatalogValidator {
     /** Returns the changed relations and those that depend on them. */
     private List<CatalogObject> listAffected(Set<Integer> changedIds) {
         Set<Integer> ids = new TreeSet<>(changedIds);
-        for (CatalogObject relation : previous.retainRelations(changedIds).getRelations()) {
+        for (CatalogObject relation : previous.retainRelations(changedIds).listObjects()) {
             catalog.listDependents(relation.id(), CatalogObject.class).forEach(dependent -> ids.add(dependent.id()));
         }
         catalog.listDerivedViews(changedIds).forEach(view -> ids.add(view.id()));

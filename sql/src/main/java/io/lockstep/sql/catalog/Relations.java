@@ -3,9 +3,16 @@ package io.lockstep.sql.catalog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -23,10 +30,12 @@ record Relations(
         TreePMap<Integer, View> views,
         TreePMap<Integer, Index> indexes,
         TreePMap<Integer, Sequence> sequences,
+        TreePMap<Integer, Declaration> declarations,
         TreePMap<Integer, Index> localIndexes,
         TreePMap<String, CatalogObject> byName,
         TreePSet<Dependency> dependencies) {
     static final Relations EMPTY = new Relations(
+            TreePMap.empty(),
             TreePMap.empty(),
             TreePMap.empty(),
             TreePMap.empty(),
@@ -39,13 +48,14 @@ record Relations(
     /** States that the definition of {@code dependentId} names the relation {@code referencedId}. */
     record Dependency(int referencedId, int dependentId) {}
 
-    /** Returns a table, view, dataflow-maintained index or sequence. */
+    /** Returns a table, view, dataflow-maintained index, sequence or declaration. */
     @Nullable
     CatalogObject findDefinition(int id) {
         CatalogObject relation = tables.get(id);
         relation = relation != null ? relation : views.get(id);
         relation = relation != null ? relation : indexes.get(id);
-        return relation != null ? relation : sequences.get(id);
+        relation = relation != null ? relation : sequences.get(id);
+        return relation != null ? relation : declarations.get(id);
     }
 
     Stream<CatalogObject> streamDependents(int id) {
@@ -66,6 +76,9 @@ record Relations(
                 relation instanceof View view ? views.plus(view.id(), view) : views,
                 relation instanceof Index index ? indexes.plus(index.id(), index) : indexes,
                 relation instanceof Sequence sequence ? sequences.plus(sequence.id(), sequence) : sequences,
+                relation instanceof Declaration declaration
+                        ? declarations.plus(declaration.id(), declaration)
+                        : declarations,
                 newLocalIndexes,
                 newByName,
                 dependencies.plusAll(listDependencies(relation)));
@@ -83,6 +96,7 @@ record Relations(
                 views.minus(id),
                 indexes.minus(id),
                 sequences.minus(id),
+                declarations.minus(id),
                 localIndexes.minusAll(Lists.transform(removedIndexes, Index::id)),
                 byName.minus(relation.name()).minusAll(Lists.transform(removedIndexes, Index::name)),
                 dependencies.minusAll(listDependencies(relation)));
@@ -121,8 +135,27 @@ record Relations(
             case View view -> view.listInputIds().stream();
             case Index index -> Stream.of(index.relationId());
             case Sequence sequence when sequence.ownerTableId() != 0 -> Stream.of(sequence.ownerTableId());
+            case Declaration.Comment comment -> Stream.of(comment.ownerId());
             case null, default -> Stream.empty();
         };
-        return referencedIds.toList();
+        return Stream.concat(referencedIds, listEnumIds(relation).stream()).toList();
+    }
+
+    /** Returns the enums of the columns and expressions of a table or view. */
+    static Set<Integer> listEnumIds(@Nullable CatalogObject relation) {
+        Set<Integer> ids = new TreeSet<>();
+        Consumer<SqlType> addType = type -> {
+            if (type.enumType() != null) {
+                ids.add(type.enumType().id());
+            }
+        };
+        Consumer<Expression> addTypes = root -> Expressions.forEachNode(root, node -> addType.accept(node.type()));
+        if (relation instanceof Table table) {
+            table.getResultColumns().forEach(column -> addType.accept(column.type()));
+            table.checks().forEach(check -> addTypes.accept(check.condition()));
+        } else if (relation instanceof View view) {
+            Plans.forEachNode(view.plan(), node -> Plans.getExpressions(node).forEach(addTypes));
+        }
+        return ids;
     }
 }

@@ -1,14 +1,17 @@
 package io.lockstep.sql.catalog;
 
+import com.google.common.math.LongMath;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.type.SqlType;
 import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sequence's definition. Its counter is not part of the catalog.
  *
- * @param ownerTableId the table whose column {@code ownerColumn} takes its default from this sequence, or 0
+ * @param ownerTableId the table with whose column {@code ownerColumn} this sequence is dropped, or 0
+ * @param cacheSize the option CACHE, or 0 for a sequence of an earlier release
  */
 public record Sequence(
         int id,
@@ -19,8 +22,23 @@ public record Sequence(
         long minValue,
         long maxValue,
         int ownerTableId,
-        int ownerColumn)
+        int ownerColumn,
+        long cacheSize)
         implements CatalogObject {
+    /** Returns whether a value is later than all that were returned before its request began. Otherwise nodes reserve ranges. */
+    public boolean isOrdered() {
+        return cacheSize == 1;
+    }
+
+    public Sequence withOwner(int tableId, int column) {
+        return new Sequence(id, name, type, start, increment, minValue, maxValue, tableId, column, cacheSize);
+    }
+
+    public Sequence withCacheSize(long newCacheSize) {
+        return new Sequence(
+                id, name, type, start, increment, minValue, maxValue, ownerTableId, ownerColumn, newCacheSize);
+    }
+
     /** Returns the value that the sequence generates after {@code callCount} earlier values. */
     public long getValue(long callCount) {
         BigInteger value = computeUnboundedValue(callCount);
@@ -32,6 +50,11 @@ public record Sequence(
                                     increment > 0 ? "maximum" : "minimum", name, increment > 0 ? maxValue : minValue));
         }
         return value.longValue();
+    }
+
+    /** Returns the last of {@code callCount} values, or null if there is none. */
+    public @Nullable Long findLastValue(long callCount) {
+        return callCount == 0 ? null : getClampedValue(LongMath.saturatedSubtract(callCount, 1));
     }
 
     /** Like {@link #getValue}, but returns the bound that the value exceeds. */
@@ -86,13 +109,15 @@ public record Sequence(
     }
 
     /** Changes the type, and the bounds that were those of the old type. */
-    Sequence withType(SqlType newType) {
+    public Sequence withType(SqlType newType) {
         long newMinValue = minValue == ~getTypeMaximum(type) ? ~getTypeMaximum(newType) : minValue;
         long newMaxValue = maxValue == getTypeMaximum(type) ? getTypeMaximum(newType) : maxValue;
-        return new Sequence(id, name, newType, start, increment, newMinValue, newMaxValue, ownerTableId, ownerColumn);
+        return new Sequence(
+                id, name, newType, start, increment, newMinValue, newMaxValue, ownerTableId, ownerColumn, cacheSize);
     }
 
     Sequence withIdentity(int newId, String newName, int newOwnerTableId) {
-        return new Sequence(newId, newName, type, start, increment, minValue, maxValue, newOwnerTableId, ownerColumn);
+        return new Sequence(
+                newId, newName, type, start, increment, minValue, maxValue, newOwnerTableId, ownerColumn, cacheSize);
     }
 }

@@ -97,6 +97,20 @@ public record Table(
         return row;
     }
 
+    public Table withColumns(List<TableColumn> newColumns) {
+        return new Table(
+                id,
+                storageId,
+                revision,
+                name,
+                newColumns,
+                primaryKeyName,
+                primaryKey,
+                checks,
+                foreignKeys,
+                localIndexes);
+    }
+
     public Table withStorageId(int newStorageId) {
         return new Table(
                 id,

@@ -7,6 +7,7 @@ import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.WritePlan;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -80,7 +81,13 @@ public record TableLock(
             }
         }
         return blocksWrite(write.tableId(), write instanceof WritePlan.Delete)
+                || extendsEnumOf(catalog.getTable(write.tableId()))
                 || (write instanceof WritePlan.Update update && blocksShardKeyUpdate(catalog, update));
+    }
+
+    /** A row must not get a label that a rollback removes. */
+    private boolean extendsEnumOf(Table table) {
+        return undo != null && !Collections.disjoint(undo.changedIds(), Relations.listEnumIds(table));
     }
 
     /** The rows of a referenced table cannot change their shard key, so the outcome depends on a new foreign key. */

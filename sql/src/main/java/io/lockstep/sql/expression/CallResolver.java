@@ -10,10 +10,12 @@ import io.lockstep.sql.function.FunctionRegistry;
 import io.lockstep.sql.function.OverloadResolver;
 import io.lockstep.sql.function.ScalarFunction;
 import io.lockstep.sql.function.UnsupportedFunctions;
+import io.lockstep.sql.type.EnumReference;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Resolves calls to registered overloads. It first rewrites variadic and polymorphic calls to fixed signatures. */
@@ -139,11 +141,19 @@ final class CallResolver {
         List<SqlType> parameterTypes = COMPARING_FUNCTIONS.contains(name)
                 ? function.parameterTypes()
                 : Lists.transform(function.parameterTypes(), SqlType::withPadding);
+        EnumReference enumType = types.stream()
+                .map(SqlType::enumType)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
         List<Expression> converted = IntStream.range(0, arguments.size())
-                .mapToObj(i -> coercer.coerceImplicitly(arguments.get(i), parameterTypes.get(i)))
+                .mapToObj(i -> coercer.coerceImplicitly(
+                        arguments.get(i), parameterTypes.get(i).withEnumType(enumType)))
                 .toList();
         return new Expression.Call(
-                function.getSignature(), converted, function.resultType().withPadding());
+                function.getSignature(),
+                converted,
+                function.resultType().withPadding().withEnumType(enumType));
     }
 
     static SqlException createResolutionError(

@@ -29,8 +29,8 @@ public final class ExpressionFactory {
      * @param context supplies the time zone in which untyped literals are read
      * @param onParameterTyped receives the inferred type and the index of each parameter of type unknown
      */
-    public ExpressionFactory(EvaluationContext context, ObjIntConsumer<SqlType> onParameterTyped) {
-        coercer = new TypeCoercer(context, onParameterTyped);
+    public ExpressionFactory(EvaluationContext context, BindingRules rules, ObjIntConsumer<SqlType> onParameterTyped) {
+        coercer = new TypeCoercer(context, rules, onParameterTyped);
         calls = new CallResolver(coercer);
     }
 

@@ -18,11 +18,13 @@ import org.jspecify.annotations.Nullable;
 /** Inserts conversions into expressions, and gives untyped literals and parameters their types. */
 final class TypeCoercer {
     private final EvaluationContext context;
+    private final BindingRules rules;
 
     private final ObjIntConsumer<SqlType> onParameterTyped;
 
-    TypeCoercer(EvaluationContext context, ObjIntConsumer<SqlType> onParameterTyped) {
+    TypeCoercer(EvaluationContext context, BindingRules rules, ObjIntConsumer<SqlType> onParameterTyped) {
         this.context = context;
+        this.rules = rules;
 
         this.onParameterTyped = onParameterTyped;
     }
@@ -41,6 +43,13 @@ final class TypeCoercer {
                     : new SqlException(
                             SqlState.DATATYPE_MISMATCH,
                             "expected type " + target + " but expression is of type " + source);
+        }
+        if (expression instanceof Expression.Parameter parameter && source.isUnknown() && target.enumType() != null) {
+            // Bind decodes a parameter before the statement is checked against the catalog, and so could miss a new
+            // label.
+            onParameterTyped.accept(target, parameter.index());
+            return coerce(
+                    new Expression.Parameter(parameter.index(), target.withEnumAsText()), target, CastContext.EXPLICIT);
         }
         if (expression instanceof Expression.Parameter parameter && source.isUnknown()) {
             // The name in a reg* parameter is resolved by a cast from text, which has access to the catalog.
@@ -87,7 +96,8 @@ final class TypeCoercer {
                 : operand;
     }
 
-    private Expression createCast(Expression operand, SqlType target, boolean isExplicit) {
+    private Expression createCast(Expression operand, SqlType type, boolean isExplicit) {
+        SqlType target = rules.attachEnumValues(type);
         Expression expression = quoteBlankElement(operand, target);
         if (expression instanceof Expression.Literal literal) {
             return coerceLiteral(literal, target, isExplicit);
@@ -102,14 +112,15 @@ final class TypeCoercer {
     private Expression coerceLiteral(Expression.Literal literal, SqlType target, boolean isExplicit) {
         Object value = literal.value();
         if (value == null) {
-            return new Expression.Literal(null, target);
+            return new Expression.Literal(null, target.withoutEnumValues());
         }
         SqlType source = literal.type().isUnknown() ? SqlType.TEXT : literal.type();
         Volatility volatility = CastRules.getVolatility(source, target);
         if (volatility == Volatility.IMMUTABLE
                 || (volatility == Volatility.STABLE && literal.type().isUnknown())) {
             return new Expression.Literal(
-                    Casts.createConverter(source, target, isExplicit).convert(value, context), target);
+                    Casts.createConverter(source, target, isExplicit).convert(value, context),
+                    target.withoutEnumValues());
         }
         return new Expression.Cast(new Expression.Literal(value, source), target, isExplicit);
     }

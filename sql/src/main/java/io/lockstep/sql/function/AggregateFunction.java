@@ -55,7 +55,7 @@ public enum AggregateFunction {
         if (type.is(TypeKind.VARCHAR)) {
             return SqlType.TEXT;
         }
-        return "NSDTA".indexOf(type.category()) >= 0 ? type : null;
+        return "NSDTAE".indexOf(type.category()) >= 0 ? type : null;
     }
 
     private @Nullable SqlType findArithmeticResultType(SqlType type) {

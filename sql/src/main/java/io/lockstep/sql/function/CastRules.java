@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Which conversions exist and in which context: the equivalent of {@code pg_cast}. */
@@ -41,7 +42,7 @@ public final class CastRules {
         }
         SqlType from = source.elementType();
         SqlType to = target.elementType();
-        return from.kind() == to.kind()
+        return (from.kind() == to.kind() && Objects.equals(from.enumType(), to.enumType()))
                 || (from.isInteger() && to.isInteger() && from.length() < to.length())
                 || (from.isObjectIdentifier() && (to.isObjectIdentifier() || to.is(TypeKind.BIGINT)))
                 || (from.isString() && (to.is(TypeKind.TEXT) || to.is(TypeKind.VARCHAR)));

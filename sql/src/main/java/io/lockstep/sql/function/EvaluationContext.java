@@ -4,6 +4,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,11 @@ public interface EvaluationContext {
 
     default ZoneId getTimeZone() {
         return ZoneOffset.UTC;
+    }
+
+    /** Returns the schemas in which binding looks for an unqualified name, or null for a stored definition. */
+    default @Nullable List<String> getSearchPath() {
+        return null;
     }
 
     /** Is called before an interrupted evaluation is repeated. Throws if that would repeat a side effect. */

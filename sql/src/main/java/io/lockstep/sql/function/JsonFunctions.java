@@ -102,6 +102,18 @@ final class JsonFunctions {
                 "jsonb_object_keys(jsonb): text[]",
                 (String json) ->
                         ImmutableList.copyOf(parseContainer(json, "object").fieldNames()));
+        functions.addUnary(
+                "lockstep.jsonb_values(jsonb): jsonb[]",
+                (String json) -> parseContainer(json, "object")
+                        .valueStream()
+                        .map(this::format)
+                        .toList());
+        functions.addUnary(
+                "lockstep.jsonb_values_text(jsonb): text[]",
+                (String json) -> parseContainer(json, "object")
+                        .valueStream()
+                        .map(this::convertToText)
+                        .toList());
         functions.addUnary("jsonb_build_array(jsonb[]): jsonb", this::formatArray);
         functions.addUnary("jsonb_build_object(jsonb[]): jsonb", this::buildObject);
         functions.addImmutable("jsonb_build_array(): jsonb", _ -> "[]");

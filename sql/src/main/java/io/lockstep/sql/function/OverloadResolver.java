@@ -1,6 +1,7 @@
 package io.lockstep.sql.function;
 
 import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TypeKind;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -13,8 +14,11 @@ public final class OverloadResolver {
 
     /** Returns the best overloads of {@code name}: none if no overload applies, several if the call is ambiguous. */
     public static List<ScalarFunction> findBestOverloads(String name, List<SqlType> argumentTypes, boolean isOperator) {
-        List<SqlType> types = argumentTypes.stream().map(SqlType::withoutTypmod).toList();
+        List<SqlType> types = argumentTypes.stream()
+                .map(type -> type.withoutTypmod().withEnumType(null))
+                .toList();
         List<ScalarFunction> candidates = FunctionRegistry.getOverloads(name).stream()
+                .filter(function -> containsEnum(types) || !containsEnum(function.parameterTypes()))
                 .filter(function -> acceptsArguments(function, types))
                 .toList();
         List<SqlType> knownTypes =
@@ -41,6 +45,10 @@ public final class OverloadResolver {
                 .filter(function -> acceptsArguments(function, assumedTypes))
                 .toList();
         return assumed.size() == 1 ? assumed : candidates;
+    }
+
+    private static boolean containsEnum(List<SqlType> types) {
+        return types.stream().anyMatch(type -> type.kind() == TypeKind.ENUM);
     }
 
     static boolean acceptsArguments(ScalarFunction function, List<SqlType> types) {

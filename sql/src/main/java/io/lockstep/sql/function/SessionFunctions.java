@@ -22,12 +22,13 @@ final class SessionFunctions {
             pg_postmaster_start_time(): timestamptz
             pg_get_userbyid(oid): name
             pg_encoding_to_char(int4): name
-            pg_table_is_visible pg_type_is_visible pg_function_is_visible pg_is_other_temp_schema(oid): bool
+            pg_table_is_visible pg_type_is_visible pg_function_is_visible pg_collation_is_visible pg_is_other_temp_schema(oid): bool
             pg_my_temp_schema(): oid
             pg_relation_is_publishable(regclass): bool
             oidvectortypes(oidvector): text
             pg_table_size(regclass): int8
             pg_size_pretty(int8): text
+            acldefault(char, oid): text[]
             pg_get_expr(text, oid): text
             pg_get_expr(text, oid, bool): text
             pg_get_indexdef pg_get_constraintdef pg_get_viewdef pg_get_triggerdef pg_get_ruledef(oid): text
@@ -46,7 +47,7 @@ final class SessionFunctions {
             """;
 
     private static final String WITH_SIDE_EFFECTS = """
-            nextval currval(regclass): int8
+            nextval currval pg_sequence_last_value(regclass): int8
             lastval(): int8
             clock_timestamp(): timestamptz
             setval(regclass, int8): int8

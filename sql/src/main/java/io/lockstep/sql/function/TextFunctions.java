@@ -47,6 +47,21 @@ final class TextFunctions {
                 "reverse(text): text",
                 (String text) -> new StringBuilder(text).reverse().toString());
         functions.addUnary("ascii(text): int4", (String text) -> text.isEmpty() ? 0L : text.codePointAt(0));
+        functions.addBinary(
+                "[](name, int4): char",
+                (String name, Long index) -> index < 0 ? null : sliceText(name, index, index + 1));
+        functions.addUnary(
+                "lockstep.option_names(text[]): text[]",
+                (List<String> options) -> options.stream()
+                        .map(option -> option == null ? null : getField(option, "=", 1))
+                        .toList());
+        functions.addUnary(
+                "lockstep.option_values(text[]): text[]",
+                (List<String> options) -> options.stream()
+                        .map(option -> (option == null || !option.contains("="))
+                                ? null
+                                : option.substring(option.indexOf('=') + 1))
+                        .toList());
         functions.addUnary("chr(int4): text", TextFunctions::convertCodePoint);
         functions.addUnary("boolout(bool): text", (Boolean value) -> value ? "t" : "f");
         functions.addUnary("quote_literal(text): text", TextFunctions::quoteLiteral);

@@ -2,13 +2,16 @@ package io.lockstep.sql.parser;
 
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.RelationKind;
 import io.lockstep.sql.syntax.DdlSyntax;
+import io.lockstep.sql.syntax.ObjectName;
 import io.lockstep.sql.syntax.RelationName;
 import io.lockstep.sql.syntax.SequenceOptions;
 import io.lockstep.sql.syntax.SortItem;
 import io.lockstep.sql.syntax.Statement;
 import io.lockstep.sql.syntax.TableAction;
+import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
 import java.util.HashMap;
 import java.util.List;
@@ -90,10 +93,8 @@ final class DdlParser {
             rejectTrailingClause("CREATE MATERIALIZED VIEW ...");
         }
         tokens.expect("as");
-        if (tokens.acceptSuffix("with", "no", "data")) {
-            throw SqlException.unsupported("WITH NO DATA");
-        }
-        tokens.acceptSuffix("with", "data");
+        // A dump creates each view empty and refreshes it last, which a maintained view makes unnecessary.
+        var _ = tokens.acceptSuffix("with", "no", "data") || tokens.acceptSuffix("with", "data");
         String sql = tokens.getRemainingText();
         return new DdlSyntax.CreateView(
                 name, ifNotExists, orReplace, columnNames, isFlat, QueryConverter.parseQuery(tokens), sql);
@@ -119,11 +120,13 @@ final class DdlParser {
             throw tokens.createUnsupportedWordError("index method");
         }
         List<SortItem> keys = tokens.readParenthesizedList(content -> {
-            SortItem key = QueryConverter.parseSortItem(content);
-            if (content.peek().isName()) {
+            Term key = TermParser.parse(content);
+            // These order by bytes, as every index here does.
+            content.acceptAny("text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops");
+            if (content.peek().isName() && !content.isAt("nulls")) {
                 throw content.createUnsupportedError("an operator class");
             }
-            return key;
+            return QueryConverter.parseSortOrder(key, content);
         });
         rejectTrailingClause("CREATE INDEX ...");
         return new DdlSyntax.CreateIndex(name, ifNotExists, isUnique, relation, keys);
@@ -131,11 +134,14 @@ final class DdlParser {
 
     static SequenceOptions parseSequenceOptions(TokenCursor tokens) {
         SqlType type = null;
+        RelationName name = null;
         Map<String, Long> numbers = new HashMap<>();
         while (!tokens.isAtEnd()) {
             String option = tokens.peek().getSymbol();
             if (tokens.accept("as")) {
                 type = TypeParser.parse(tokens);
+            } else if (tokens.accept("sequence", "name")) {
+                name = tokens.readRelationName();
             } else if (tokens.acceptAny("start", "increment", "minvalue", "maxvalue", "cache")) {
                 tokens.acceptAny("with", "by");
                 tokens.require(numbers.put(option, tokens.readInteger()) == null);
@@ -150,10 +156,21 @@ final class DdlParser {
                 numbers.get("start"),
                 numbers.getOrDefault("increment", 1L),
                 numbers.get("minvalue"),
-                numbers.get("maxvalue"));
+                numbers.get("maxvalue"),
+                checkCacheSize(numbers.getOrDefault("cache", 1L)),
+                name);
     }
 
     private Statement parseAlter() {
+        if (tokens.accept("database")) {
+            tokens.readDatabaseName();
+            if (!tokens.isAt("set") && !tokens.isAt("reset")) {
+                throw tokens.createUnsupportedWordError("ALTER DATABASE ...");
+            }
+            return new Statement.Utility(
+                    "ALTER DATABASE",
+                    SessionStatementParser.parseDefault(tokens, CatalogChange.SetDatabaseDefault::new));
+        }
         RelationKind kind = parseKind("ALTER");
         String tag = "ALTER " + kind.getKeywords();
         boolean ifExists = tokens.accept("if", "exists");
@@ -161,11 +178,50 @@ final class DdlParser {
         if (tokens.accept("rename", "to")) {
             return new Statement.Definition(tag, new DdlSyntax.Rename(kind, name, ifExists, tokens.readName()));
         }
+        if (tokens.accept("owner", "to")) {
+            return new Statement.Definition(
+                    tag,
+                    new DdlSyntax.SetOwner(
+                            new ObjectName(ObjectName.Kind.RELATION, name),
+                            ifExists,
+                            DeclarationParser.parseOwner(tokens)));
+        }
+        if (kind == RelationKind.SEQUENCE) {
+            return new Statement.Definition(tag, parseAlterSequence(name, ifExists));
+        }
         if (kind != RelationKind.TABLE) {
             throw tokens.createUnsupportedWordError(tag + " ...");
         }
         return new Statement.Definition(
                 tag, new DdlSyntax.AlterTable(name, ifExists, tokens.readList(TableActionParser::parseAlteration)));
+    }
+
+    private DdlSyntax parseAlterSequence(RelationName name, boolean ifExists) {
+        SqlType type = null;
+        Long cacheSize = null;
+        List<String> ownerColumn = null;
+        do {
+            if (tokens.accept("as")) {
+                type = TypeParser.parse(tokens);
+            } else if (tokens.accept("cache")) {
+                cacheSize = checkCacheSize(tokens.readInteger());
+            } else if (tokens.accept("owned", "by")) {
+                ownerColumn = (!tokens.peek(1).is(".") && tokens.accept("none"))
+                        ? List.of()
+                        : DeclarationParser.parseColumnName(tokens);
+            } else {
+                throw tokens.createUnsupportedWordError("ALTER SEQUENCE ...");
+            }
+        } while (!tokens.isAtEnd());
+        return new DdlSyntax.AlterSequence(name, ifExists, type, cacheSize, ownerColumn);
+    }
+
+    private static long checkCacheSize(long cacheSize) {
+        if (cacheSize < 1) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE, "CACHE (" + cacheSize + ") must be greater than zero");
+        }
+        return cacheSize;
     }
 
     private Statement parseDrop() {

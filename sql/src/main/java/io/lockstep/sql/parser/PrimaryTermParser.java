@@ -89,9 +89,10 @@ final class PrimaryTermParser {
         int position = tokens.peek().start() + 1;
         boolean isSchemaQualifiedColumn =
                 tokens.peek(1).is(".") && tokens.peek(3).is(".");
-        if (isSchemaQualifiedColumn && !tokens.accept("public", ".") && !tokens.accept("pg_catalog", ".")) {
-            throw tokens.createUnsupportedError(
-                    "a column name qualified by schema " + tokens.peek().text());
+        if (isSchemaQualifiedColumn) {
+            // The relations of a FROM clause have distinct names, so the schema adds nothing.
+            var _ = tokens.readName();
+            tokens.expect(".");
         }
         String qualifier = null;
         String name = tokens.readName();

@@ -164,7 +164,10 @@ final class QueryConverter {
     }
 
     static SortItem parseSortItem(TokenCursor tokens) {
-        Term term = TermParser.parse(tokens);
+        return parseSortOrder(TermParser.parse(tokens), tokens);
+    }
+
+    static SortItem parseSortOrder(Term term, TokenCursor tokens) {
         if (tokens.isAt("using")) {
             throw tokens.createUnsupportedError("ORDER BY ... USING");
         }

@@ -1,8 +1,11 @@
 package io.lockstep.sql.parser;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import com.google.common.collect.ImmutableMap;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.runtime.codec.CodecException;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -10,7 +13,10 @@ import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.syntax.Statement;
+import io.lockstep.sql.type.Interval;
 import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TextFormat;
+import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
@@ -67,7 +73,7 @@ final class SessionStatementParser {
         SessionStatementParser parser = new SessionStatementParser(tokens);
         String name = parser.parseSettingName();
         tokens.require(tokens.acceptAny("=", "to"));
-        String value = parser.parseSettingValue();
+        String value = parser.parseSettingValue(/* isNameList= */ false);
         return new Statement.Utility(
                 "ALTER SYSTEM",
                 name.equals("restore_catalog") ? decodeRestore(value) : new Command.AlterSystem(name, value));
@@ -213,7 +219,25 @@ final class SessionStatementParser {
         String name = parseSettingName();
         tokens.require(tokens.acceptAny("=", "to") || SPECIAL_SETTING_NAMES.containsValue(name));
         boolean isDefault = tokens.accept("default") || (name.equals("timezone") && tokens.accept("local"));
-        return new SessionCommand.SetSetting(name, isDefault ? null : parseSettingValue(), isLocal);
+        if (name.equals("timezone") && tokens.accept("interval")) {
+            return new SessionCommand.SetSetting(name, parseIntervalZone(), isLocal);
+        }
+        return new SessionCommand.SetSetting(
+                name, isDefault ? null : parseSettingValue(name.equals("search_path")), isLocal);
+    }
+
+    /** Returns the POSIX name of an offset east of Greenwich, as PostgreSQL shows it. */
+    private String parseIntervalZone() {
+        Interval offset = Interval.fromValue(TextFormat.parse(tokens.readString(), SqlType.INTERVAL, ZoneOffset.UTC));
+        tokens.accept("hour", "to", "minute");
+        if (offset.months() != 0 || offset.days() != 0) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE, "a time zone interval must not have months or days");
+        }
+        long minutes = Math.abs(MICROSECONDS.toMinutes(offset.micros()));
+        String digits = String.format(Locale.ROOT, "%02d:%02d", minutes / 60, minutes % 60)
+                .replace(":00", "");
+        return offset.micros() < 0 ? "<-" + digits + ">+" + digits : "<+" + digits + ">-" + digits;
     }
 
     private String parseSettingName() {
@@ -229,13 +253,14 @@ final class SessionStatementParser {
         return name.toString().toLowerCase(Locale.ROOT);
     }
 
-    private String parseSettingValue() {
+    private String parseSettingValue(boolean isNameList) {
         return String.join(", ", tokens.readList(_ -> {
             String sign =
                     tokens.isAt("-") || tokens.isAt("+") ? tokens.readToken().text() : "";
             Lexeme value = tokens.peek();
             tokens.require(value.isLabel() || value.kind() == Lexeme.Kind.STRING || value.kind() == Lexeme.Kind.NUMBER);
-            return sign + tokens.readToken().text();
+            String text = sign + tokens.readToken().text();
+            return isNameList ? Identifiers.quote(text) : text;
         }));
     }
 

@@ -12,7 +12,7 @@ import java.util.List;
 /** Parses one statement. Invalid syntax gets 42601, and valid PostgreSQL outside the supported subset 0A000. */
 public final class SqlParser {
     private static final ImmutableSet<String> UNSUPPORTED_STATEMENTS = Identifiers.splitWords("""
-            analyse analyze call checkpoint cluster comment do import listen load lock merge notify reassign reindex
+            analyse analyze call checkpoint cluster import listen load merge notify reassign reindex
             security unlisten vacuum
             """);
 
@@ -49,9 +49,14 @@ public final class SqlParser {
         return switch (tokens.peek().getSymbol()) {
             case "select", "with", "values", "table", "(", "insert", "update", "delete" -> DmlConverter.parse(tokens);
             case "create", "alter", "drop" ->
-                tokens.peek(1).is("user") || tokens.peek(1).is("role")
-                        ? UserStatementParser.parse(tokens)
-                        : DdlParser.parse(tokens);
+                switch (tokens.peek(1).getSymbol()) {
+                    case "user", "role" -> UserStatementParser.parse(tokens);
+                    case "schema", "type" -> DeclarationParser.parse(tokens);
+                    default -> DdlParser.parse(tokens);
+                };
+            case "lock" -> parseLock(tokens);
+            case "comment" -> DeclarationParser.parseComment(tokens);
+            case "do" -> DeclarationParser.parseDo(tokens);
             case "truncate", "refresh" -> DdlParser.parse(tokens);
             case "grant", "revoke" -> GrantParser.parse(tokens);
             case "copy" -> CopyParser.parse(tokens);
@@ -64,6 +69,17 @@ public final class SqlParser {
             }
             default -> SessionStatementParser.parse(tokens);
         };
+    }
+
+    private static Statement parseLock(TokenCursor tokens) {
+        tokens.expect("lock");
+        tokens.accept("table");
+        List<RelationName> names = tokens.readList(FromConverter::parseRelation);
+        if (!tokens.accept("in", "access", "share", "mode")) {
+            throw tokens.createUnsupportedError("LOCK in a mode other than ACCESS SHARE");
+        }
+        tokens.accept("nowait");
+        return new Statement.Lock(names);
     }
 
     private static Statement parseExplain(TokenCursor tokens) {

@@ -1,5 +1,7 @@
 package io.lockstep.sql.parser;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import io.lockstep.runtime.work.WorkMeter;
@@ -12,7 +14,6 @@ import io.lockstep.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Operations on SQL text that need only its tokens. */
@@ -98,37 +99,40 @@ public final class SqlText {
     }
 
     /**
-     * Replaces the names of those {@code references} of {@code query} that {@code newNamesByOldName} has. The old name
-     * becomes the alias, because it may qualify columns.
+     * Replaces the names of relations, and the unqualified names of types after {@code ::}, by the given SQL. A relation's old
+     * name becomes its alias, because it may qualify columns.
      */
-    public static String renameRelations(
-            String query, Set<FromItem.Named> references, Map<String, String> newNamesByOldName) {
-        Map<Integer, FromItem.Named> referencesByStart =
-                Maps.uniqueIndex(references, reference -> reference.name().position() - 1);
+    public static String replaceNames(
+            String query, Map<FromItem.Named, String> namesByReference, Map<String, String> typeNames) {
+        Map<Integer, FromItem.Named> referencesByStart = Maps.uniqueIndex(
+                namesByReference.keySet(), reference -> reference.name().position() - 1);
         StringBuilder result = new StringBuilder();
         SqlLexer lexer = new SqlLexer(query);
         int copiedLength = 0;
         boolean acceptsAlias = true;
+        boolean followsCast = false;
         for (Lexeme token = lexer.readToken(); token.kind() != Lexeme.Kind.END; token = lexer.readToken()) {
             FromItem.Named reference = referencesByStart.get(token.start());
-            String newName = reference == null
-                    ? null
-                    : newNamesByOldName.get(reference.name().name());
-            if (reference != null && newName != null) {
-                // The schema keeps a WITH query from hiding the new name.
-                result.append(query, copiedLength, token.start())
-                        .append("public.")
-                        .append(Identifiers.quote(newName));
-                if (acceptsAlias && reference.alias() == null) {
-                    result.append(" AS ")
-                            .append(Identifiers.quote(reference.name().name()));
+            if (reference != null) {
+                String newName = requireNonNull(namesByReference.get(reference));
+                String oldName = Identifiers.quote(reference.name().name());
+                result.append(query, copiedLength, token.start()).append(newName);
+                if (acceptsAlias && reference.alias() == null && !newName.endsWith("." + oldName)) {
+                    result.append(" AS ").append(oldName);
                 }
                 for (int i = 0; i < 2 && reference.name().schema() != null; i++) {
                     token = lexer.readToken();
                 }
                 copiedLength = token.end();
+            } else if (followsCast
+                    && token.isName()
+                    && typeNames.containsKey(token.text())
+                    && !query.startsWith(".", token.end())) {
+                result.append(query, copiedLength, token.start()).append(typeNames.get(token.text()));
+                copiedLength = token.end();
             }
             acceptsAlias = token.is("only") ? acceptsAlias : !token.is("table");
+            followsCast = token.is("::");
         }
         return result.append(query, copiedLength, query.length()).toString();
     }

@@ -19,6 +19,9 @@ final class TypeParser {
         tokens.accept("pg_catalog", ".");
         boolean isQuoted = tokens.peek().kind() == Lexeme.Kind.QUOTED_NAME;
         String name = tokens.readName();
+        if (tokens.accept(".")) {
+            name += "." + tokens.readLabel();
+        }
         if (isQuoted && name.equals("char")) {
             name = "\"char\"";
         } else if ((name.equals("double") && tokens.isAt("precision")) || tokens.isAt("varying")) {

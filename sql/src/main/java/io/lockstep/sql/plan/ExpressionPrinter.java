@@ -3,10 +3,13 @@ package io.lockstep.sql.plan;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TextFormat;
+import io.lockstep.sql.type.TypeKind;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -14,9 +17,15 @@ import java.util.stream.Stream;
 /** Writes bound expressions as SQL, for EXPLAIN and for the definitions in {@code pg_catalog}. */
 public final class ExpressionPrinter {
     private final List<String> columnNames;
+    private final Function<SqlType, String> typeFormatter;
 
     public ExpressionPrinter(List<String> columnNames) {
+        this(columnNames, SqlType::toString);
+    }
+
+    public ExpressionPrinter(List<String> columnNames, Function<SqlType, String> typeFormatter) {
         this.columnNames = columnNames;
+        this.typeFormatter = typeFormatter;
     }
 
     public String print(Expression expression) {
@@ -26,7 +35,7 @@ public final class ExpressionPrinter {
             case Expression.Parameter node -> "$" + (node.index() + 1);
             case Expression.OuterReference node -> "outer" + (node.index() + 1);
             case Expression.Call node -> printCall(node);
-            case Expression.Cast node -> printOperand(node.operand()) + "::" + node.type();
+            case Expression.Cast node -> printOperand(node.operand()) + "::" + typeFormatter.apply(node.type());
             case Expression.Comparison node ->
                 printOperand(node.left()) + " " + node.operator().symbol() + " " + printOperand(node.right());
             case Expression.RowComparison node ->
@@ -130,15 +139,17 @@ public final class ExpressionPrinter {
         return !Character.isLetter(call.function().charAt(0));
     }
 
-    private static String printLiteral(Expression.Literal literal) {
+    private String printLiteral(Expression.Literal literal) {
         Object value = literal.value();
         if (value == null || value instanceof Boolean) {
             return value == null ? "NULL" : value.toString();
         }
-        String text =
-                value instanceof String string ? string : TextFormat.format(value, literal.type(), ZoneOffset.UTC);
+        String text = (value instanceof String string && !literal.type().is(TypeKind.ENUM))
+                ? string
+                : TextFormat.format(value, literal.type(), ZoneOffset.UTC);
         return literal.type().isInteger() || value instanceof BigDecimal
                 ? text
-                : "'" + text.replace("'", "''") + "'::" + literal.type().withoutTypmod();
+                : "'" + text.replace("'", "''") + "'::"
+                        + typeFormatter.apply(literal.type().withoutTypmod());
     }
 }

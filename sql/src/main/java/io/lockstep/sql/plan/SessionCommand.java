@@ -49,6 +49,9 @@ public sealed interface SessionCommand extends Command {
     /** DEALLOCATE; a null name means ALL. */
     record Deallocate(@Nullable String name) implements SessionCommand {}
 
+    /** LOCK TABLE in ACCESS SHARE mode, which a snapshot replaces: its relations stay readable whatever others change. */
+    record HoldSnapshot() implements SessionCommand {}
+
     record DiscardAll() implements SessionCommand {}
 
     /** FETCH or MOVE forward; ALL is {@link Long#MAX_VALUE} rows. */

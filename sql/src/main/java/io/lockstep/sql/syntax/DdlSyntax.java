@@ -3,6 +3,7 @@ package io.lockstep.sql.syntax;
 import io.lockstep.sql.catalog.Grant;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.RelationKind;
+import io.lockstep.sql.type.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,40 @@ public sealed interface DdlSyntax {
 
     record Drop(RelationKind kind, List<RelationName> names, boolean ifExists, boolean isCascade)
             implements DdlSyntax {}
+
+    /** The options that ALTER SEQUENCE changes are not null. An empty {@code ownerColumn} is OWNED BY NONE. */
+    record AlterSequence(
+            RelationName name,
+            boolean ifExists,
+            @Nullable SqlType type,
+            @Nullable Long cacheSize,
+            @Nullable List<String> ownerColumn)
+            implements DdlSyntax {}
+
+    /** A statement on a schema, an enum or a comment. */
+    sealed interface OnDeclaration extends DdlSyntax {}
+
+    /** A null {@code owner} is the current user. */
+    record CreateSchema(
+            String name, boolean ifNotExists, @Nullable String owner) implements OnDeclaration {}
+
+    record CreateEnum(RelationName name, boolean ifNotExists, List<String> labels) implements OnDeclaration {}
+
+    record AddEnumLabel(
+            RelationName name,
+            boolean ifNotExists,
+            String label,
+            @Nullable String neighbor,
+            boolean isBefore) implements OnDeclaration {}
+
+    /** DROP SCHEMA or DROP TYPE. */
+    record DropDeclarations(List<ObjectName> names, boolean ifExists, boolean isCascade) implements OnDeclaration {}
+
+    record SetComment(ObjectName object, @Nullable String column, String text) implements OnDeclaration {}
+
+    /** OWNER TO. A null {@code owner} is the current user. */
+    record SetOwner(
+            ObjectName object, boolean ifExists, @Nullable String owner) implements OnDeclaration {}
 
     record Truncate(List<RelationName> names, boolean isCascade) implements DdlSyntax {}
 

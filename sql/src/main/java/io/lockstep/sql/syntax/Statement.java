@@ -92,6 +92,14 @@ public sealed interface Statement {
         }
     }
 
+    /** LOCK TABLE in ACCESS SHARE mode. */
+    record Lock(List<RelationName> names) implements Statement {
+        @Override
+        public String tag() {
+            return "LOCK TABLE";
+        }
+    }
+
     record Explain(Statement statement, boolean executes) implements Statement {
         @Override
         public String tag() {

@@ -1,6 +1,7 @@
 package io.lockstep.sql.system;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
@@ -8,7 +9,9 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.analyzer.ViewText;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.Declaration;
 import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.catalog.Namespace;
 import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.View;
@@ -23,6 +26,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Implements the session functions that need only the catalog, and the casts of the {@code reg*} types. */
@@ -30,12 +34,12 @@ final class CatalogFunctions {
     /** Arguments are not null, except those of {@code format_type}. */
     interface Implementation {
         @Nullable
-        Object evaluate(Catalog catalog, Object[] arguments);
+        Object evaluate(Namespace namespace, Object[] arguments);
     }
 
-    /** These describe comments and kinds of objects that do not exist here, so no OID has a result. */
+    /** These describe kinds of objects that do not exist here, so no OID has a result. */
     private static final String FUNCTIONS_OF_ABSENT_OBJECTS = """
-            obj_description shobj_description col_description pg_get_triggerdef pg_get_ruledef pg_get_partkeydef
+            shobj_description pg_get_triggerdef pg_get_ruledef pg_get_partkeydef
             pg_get_statisticsobjdef_columns pg_get_function_result pg_get_function_arguments pg_tablespace_location
             pg_get_function_identity_arguments
             """;
@@ -49,38 +53,71 @@ final class CatalogFunctions {
     private static ImmutableMap<String, Implementation> defineFunctions() {
         ImmutableMap.Builder<String, Implementation> functions = ImmutableMap.builder();
         Identifiers.splitWords(FUNCTIONS_OF_ABSENT_OBJECTS).forEach(name -> functions.put(name, (_, _) -> null));
-        // Every object is in the search path.
-        List.of("pg_table_is_visible", "pg_type_is_visible", "pg_function_is_visible")
-                .forEach(name -> functions.put(name, (_, _) -> true));
+        functions.put("pg_function_is_visible", (_, _) -> true);
+        functions.put("pg_collation_is_visible", (_, _) -> true);
+        functions.put(
+                "pg_table_is_visible",
+                (namespace, arguments) -> Optional.ofNullable(findRelation(namespace, arguments[0]))
+                        .map(relation -> namespace.isVisible(relation.name()))
+                        .orElse(true));
+        functions.put(
+                "pg_type_is_visible",
+                (namespace, arguments) -> Optional.ofNullable(findType(namespace.catalog(), (Long) arguments[0]))
+                        .map(SqlType::enumType)
+                        .map(type -> namespace.isVisible(type.name()))
+                        .orElse(true));
+        functions.put("current_schema", (namespace, _) -> Iterables.getFirst(namespace.listSearchedSchemas(), null));
+        functions.put(
+                "current_schemas",
+                (namespace, arguments) -> Stream.concat(
+                                (boolean) arguments[0] ? Stream.of("pg_catalog") : Stream.empty(),
+                                namespace.listSearchedSchemas().stream())
+                        .toList());
+        functions.put("obj_description", (namespace, arguments) -> findComment(namespace, (Long) arguments[0], 0));
+        functions.put(
+                "col_description",
+                (namespace, arguments) -> findComment(namespace, (Long) arguments[0], (Long) arguments[1]));
+        functions.put("acldefault", (namespace, arguments) -> {
+            String owner = Identifiers.quote(
+                    DatabaseDescriber.getRoleNames(namespace.catalog()).getOrDefault((Long) arguments[1], ""));
+            return List.of(owner + "=" + DatabaseDescriber.getOwnerPrivileges((String) arguments[0]) + "/" + owner);
+        });
         functions.put("pg_is_other_temp_schema", (_, _) -> false);
         functions.put("pg_my_temp_schema", (_, _) -> 0L);
         functions.put("pg_relation_is_publishable", (_, _) -> false);
         functions.put("pg_encoding_to_char", (_, arguments) -> arguments[0].equals(UTF8_ENCODING_ID) ? "UTF8" : "");
         functions.put(
                 "pg_get_userbyid",
-                (catalog, arguments) -> DatabaseDescriber.getRoleNames(catalog)
+                (namespace, arguments) -> DatabaseDescriber.getRoleNames(namespace.catalog())
                         .getOrDefault((Long) arguments[0], "unknown (OID=" + arguments[0] + ")"));
         // The system relations hold expressions as SQL text already.
-        functions.put("pg_get_expr", (_, arguments) -> arguments[0]);
+        functions.put(
+                "pg_get_expr",
+                (namespace, arguments) -> (findRelation(namespace, arguments[1]) instanceof Table table
+                                && !namespace.listSearchedSchemas().equals(Namespace.DEFAULT_SEARCH_PATH))
+                        ? new Definitions(namespace).reprintExpression(table, (String) arguments[0])
+                        : arguments[0]);
         functions.put(
                 "pg_get_viewdef",
-                (catalog, arguments) -> findRelation(catalog, arguments[0]) instanceof View view
-                        ? ViewText.formatQuery(catalog, view) + ";"
+                (namespace, arguments) -> findRelation(namespace, arguments[0]) instanceof View view
+                        ? ViewText.formatQuery(namespace, view) + ";"
                         : null);
         functions.put("pg_get_indexdef", CatalogFunctions::getIndexDefinition);
         functions.put("pg_get_constraintdef", CatalogFunctions::getConstraintDefinition);
         functions.put(
                 "oidvectortypes",
-                (_, arguments) -> ((List<?>) arguments[0])
-                        .stream().map(oid -> formatType((Long) oid, -1)).collect(Collectors.joining(", ")));
+                (namespace, arguments) -> ((List<?>) arguments[0])
+                        .stream()
+                                .map(oid -> formatType(namespace, (Long) oid, -1))
+                                .collect(Collectors.joining(", ")));
         // Sizes are not tracked per relation, so the size column of psql's listings is null.
         functions.put("pg_table_size", (_, _) -> null);
         functions.put("pg_size_pretty", (_, arguments) -> formatSize((Long) arguments[0]));
         functions.put("pg_get_serial_sequence", CatalogFunctions::getSerialSequence);
         functions.put(
                 "format_type",
-                (_, arguments) -> arguments[0] instanceof Long oid
-                        ? formatType(oid, arguments[1] instanceof Long typmod ? typmod.intValue() : -1)
+                (namespace, arguments) -> arguments[0] instanceof Long oid
+                        ? formatType(namespace, oid, arguments[1] instanceof Long typmod ? typmod.intValue() : -1)
                         : null);
         defineObjectType(
                 functions,
@@ -88,8 +125,13 @@ final class CatalogFunctions {
                 "relation",
                 CatalogFunctions::findRelationOid,
                 CatalogFunctions::getRelationName);
-        defineObjectType(functions, "regtype", "type", (_, name) -> findTypeOid(name), (_, oid) -> formatType(oid, -1));
-        defineNamedType(functions, "regnamespace", "schema", _ -> DatabaseDescriber.SCHEMAS);
+        defineObjectType(
+                functions,
+                "regtype",
+                "type",
+                CatalogFunctions::findTypeOid,
+                (namespace, oid) -> formatType(namespace, oid, -1));
+        defineNamedType(functions, "regnamespace", "schema", DatabaseDescriber::getSchemaNames);
         defineNamedType(functions, "regrole", "role", DatabaseDescriber::getRoleNames);
         defineNamedType(
                 functions, "regproc", "function", _ -> ImmutableMap.of(DatabaseDescriber.ARRAY_INPUT_OID, "array_in"));
@@ -105,32 +147,32 @@ final class CatalogFunctions {
                 functions,
                 type,
                 objectKind,
-                (catalog, text) -> names.apply(catalog).entrySet().stream()
+                (namespace, text) -> names.apply(namespace.catalog()).entrySet().stream()
                         .filter(entry -> entry.getValue()
                                 .equals(SqlParser.parseRelationName(text).name()))
                         .map(Map.Entry::getKey)
                         .findFirst(),
-                (catalog, oid) -> names.apply(catalog).getOrDefault(oid, oid.toString()));
+                (namespace, oid) -> names.apply(namespace.catalog()).getOrDefault(oid, oid.toString()));
     }
 
     private static void defineObjectType(
             ImmutableMap.Builder<String, Implementation> functions,
             String type,
             String objectKind,
-            BiFunction<Catalog, String, Optional<Long>> oidFinder,
-            BiFunction<Catalog, Long, String> namePrinter) {
+            BiFunction<Namespace, String, Optional<Long>> oidFinder,
+            BiFunction<Namespace, Long, String> namePrinter) {
         functions.put(
                 "to_" + type,
-                (catalog, arguments) ->
-                        oidFinder.apply(catalog, (String) arguments[0]).orElse(null));
+                (namespace, arguments) ->
+                        oidFinder.apply(namespace, (String) arguments[0]).orElse(null));
         functions.put(
                 type + "out",
-                (catalog, arguments) ->
-                        arguments[0].equals(0L) ? "-" : namePrinter.apply(catalog, (Long) arguments[0]));
-        functions.put(type + "in", (catalog, arguments) -> {
+                (namespace, arguments) ->
+                        arguments[0].equals(0L) ? "-" : namePrinter.apply(namespace, (Long) arguments[0]));
+        functions.put(type + "in", (namespace, arguments) -> {
             String text = (String) arguments[0];
             return Optional.ofNullable(Longs.tryParse(text))
-                    .or(() -> oidFinder.apply(catalog, text))
+                    .or(() -> oidFinder.apply(namespace, text))
                     .orElseThrow(() -> createMissingObjectError(objectKind, text));
         });
     }
@@ -141,20 +183,20 @@ final class CatalogFunctions {
                 objectKind + " \"" + name + "\" does not exist");
     }
 
-    private static Optional<Long> findRelationOid(Catalog catalog, String text) {
+    private static Optional<Long> findRelationOid(Namespace namespace, String text) {
         RelationName name = SqlParser.parseRelationName(text);
         SystemRelation systemRelation = SystemRelation.BY_NAME.get(name.toSystemName());
         if (systemRelation != null) {
             return Optional.of(systemRelation.oid());
         }
-        return Optional.ofNullable(name.isInUserSchema() ? catalog.findRelation(name.name()) : null)
+        return Optional.ofNullable(namespace.findRelation(name.schema(), name.name()))
                 .map(relation -> (long) relation.id());
     }
 
-    static String getRelationName(Catalog catalog, Long oid) {
-        CatalogObject relation = findRelation(catalog, oid);
+    static String getRelationName(Namespace namespace, Long oid) {
+        CatalogObject relation = findRelation(namespace, oid);
         return relation != null
-                ? Identifiers.quote(relation.name())
+                ? namespace.formatName(relation.name())
                 : SystemRelation.BY_NAME.values().stream()
                         .filter(candidate -> candidate.oid() == oid)
                         .map(candidate -> candidate.qualifiedName().replace("pg_catalog.", ""))
@@ -162,9 +204,10 @@ final class CatalogFunctions {
                         .orElse(oid.toString());
     }
 
-    private static Optional<Long> findTypeOid(String name) {
+    private static Optional<Long> findTypeOid(Namespace namespace, String name) {
         try {
-            return Optional.of((long) SqlParser.parseType(name).oid());
+            return Optional.of(
+                    (long) namespace.resolveType(SqlParser.parseType(name)).oid());
         } catch (SqlException _) {
             return Optional.empty();
         }
@@ -181,41 +224,59 @@ final class CatalogFunctions {
         }
     }
 
-    private static String formatType(long oid, int typmod) {
-        SqlType type = SqlType.findByOid((int) oid);
-        return type == null ? "???" : new SqlType(type.kind(), typmod, type.isArray()).toString();
+    private static String formatType(Namespace namespace, long oid, int typmod) {
+        SqlType type = findType(namespace.catalog(), oid);
+        return type == null
+                ? "???"
+                : namespace.formatType(new SqlType(type.kind(), typmod, type.isArray(), type.enumType()));
     }
 
-    private static @Nullable Object getIndexDefinition(Catalog catalog, Object[] arguments) {
-        if (!(findRelation(catalog, arguments[0]) instanceof Index index)) {
+    private static @Nullable SqlType findType(Catalog catalog, long oid) {
+        if (catalog.findRelation((int) oid) instanceof Declaration.EnumType type) {
+            return type.toType();
+        }
+        return catalog.findRelation((int) oid - 1) instanceof Declaration.EnumType type
+                ? type.toType().arrayType()
+                : SqlType.findByOid((int) oid);
+    }
+
+    private static @Nullable String findComment(Namespace namespace, long oid, long attributeNumber) {
+        Declaration.Comment comment = namespace.catalog().findComment(oid, attributeNumber);
+        return comment == null ? null : comment.text();
+    }
+
+    private static @Nullable Object getIndexDefinition(Namespace namespace, Object[] arguments) {
+        if (!(findRelation(namespace, arguments[0]) instanceof Index index)) {
             return null;
         }
         int keyNumber = arguments.length > 1 ? ((Long) arguments[1]).intValue() : 0;
         if (keyNumber == 0) {
-            return Definitions.printIndex(catalog, index);
+            return new Definitions(namespace).printIndex(index);
         }
         return keyNumber < 0 || keyNumber > index.keys().size()
                 ? ""
-                : Definitions.printKeys(
-                        catalog,
-                        index,
-                        List.of(SortKey.ascending(index.getColumns().get(keyNumber - 1))));
+                : new Definitions(namespace)
+                        .printKeys(
+                                index,
+                                List.of(SortKey.ascending(index.getColumns().get(keyNumber - 1))));
     }
 
-    private static @Nullable Object getConstraintDefinition(Catalog catalog, Object[] arguments) {
-        ConstraintDescription constraint = ConstraintDescription.findByOid(catalog, (Long) arguments[0]);
-        return constraint == null ? null : constraint.printDefinition(catalog);
+    private static @Nullable Object getConstraintDefinition(Namespace namespace, Object[] arguments) {
+        ConstraintDescription constraint = ConstraintDescription.findByOid(namespace.catalog(), (Long) arguments[0]);
+        return constraint == null ? null : constraint.printDefinition(namespace);
     }
 
-    private static @Nullable Object getSerialSequence(Catalog catalog, Object[] arguments) {
-        Table table = catalog.getTable(findRelationOid(catalog, (String) arguments[0])
+    private static @Nullable Object getSerialSequence(Namespace namespace, Object[] arguments) {
+        Catalog catalog = namespace.catalog();
+        Table table = catalog.getTable(findRelationOid(namespace, (String) arguments[0])
                 .orElseThrow(() -> createMissingObjectError("relation", arguments[0]))
                 .intValue());
         Sequence sequence = catalog.findOwnedSequence(table.id(), table.findColumn((String) arguments[1]));
-        return sequence == null ? null : "public." + Identifiers.quote(sequence.name());
+        return sequence == null ? null : namespace.formatQualifiedName(sequence.name());
     }
 
-    private static @Nullable CatalogObject findRelation(Catalog catalog, Object oid) {
-        return catalog.findRelation(((Long) oid).intValue());
+    private static @Nullable CatalogObject findRelation(Namespace namespace, Object oid) {
+        CatalogObject object = namespace.catalog().findRelation(((Long) oid).intValue());
+        return object instanceof Declaration ? null : object;
     }
 }

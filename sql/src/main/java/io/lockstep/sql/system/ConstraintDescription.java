@@ -9,10 +9,10 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.catalog.Namespace;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
-import io.lockstep.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -107,56 +107,66 @@ record ConstraintDescription(
         return all;
     }
 
-    String printDefinition(Catalog catalog) {
+    String printDefinition(Namespace namespace) {
         String definition = getKeywords() + " ("
-                + (condition != null ? Definitions.createPrinter(table).print(condition) : printColumns(table, columns))
+                + (condition != null
+                        ? new Definitions(namespace).createPrinter(table).print(condition)
+                        : printColumns(table, columns))
                 + ")";
         if (foreignKey == null) {
             return definition;
         }
-        Table parent = catalog.getTable(foreignKey.parentTableId());
+        Table parent = namespace.catalog().getTable(foreignKey.parentTableId());
         return "%s REFERENCES %s(%s)%s"
                 .formatted(
                         definition,
-                        Identifiers.quote(parent.name()),
+                        namespace.formatName(parent.name()),
                         printColumns(parent, parent.primaryKey()),
                         (restrictsUpdate() ? " ON UPDATE RESTRICT" : "") + (isCascade() ? " ON DELETE CASCADE" : ""));
     }
 
-    void describe(Catalog catalog, SystemRows rows) {
+    void describe(Namespace namespace, SystemRows rows) {
         SystemRows.Row row = rows.addRow("pg_constraint")
                 .set("oid", oid)
-                .set("conname", name)
+                .setName("connamespace", "conname", name)
                 .set("contype", kind.name().substring(0, 1).toLowerCase(Locale.ROOT))
                 .set("conrelid", table.id())
                 .set("conindid", indexId)
                 .set("conkey", RelationDescriber.toAttributeNumbers(columns));
         rows.addRow("information_schema.table_constraints")
-                .set("constraint_name", name)
-                .set("table_name", table.name())
+                .setName("constraint_schema", "constraint_name", name)
+                .setName("table_schema", "table_name", table.name())
                 .set("constraint_type", getKeywords());
+        Table usedTable = foreignKey == null ? table : namespace.catalog().getTable(foreignKey.parentTableId());
+        for (int ordinal : foreignKey == null ? columns : usedTable.primaryKey()) {
+            rows.addRow("information_schema.constraint_column_usage")
+                    .setName("constraint_schema", "constraint_name", name)
+                    .setName("table_schema", "table_name", usedTable.name())
+                    .set("column_name", usedTable.columns().get(ordinal).name());
+        }
         if (condition != null) {
-            row.set("conbin", Definitions.createPrinter(table).print(condition));
+            row.set("conbin", new Definitions(namespace).createPrinter(table).print(condition));
             return;
         }
         for (int i = 0; i < columns.size(); i++) {
             rows.addRow("information_schema.key_column_usage")
-                    .set("constraint_name", name)
-                    .set("table_name", table.name())
+                    .setName("constraint_schema", "constraint_name", name)
+                    .setName("table_schema", "table_name", table.name())
                     .set("column_name", table.columns().get(columns.get(i)).name())
                     .set("ordinal_position", i + 1)
                     .set("position_in_unique_constraint", foreignKey == null ? null : i + 1);
         }
         if (foreignKey != null) {
-            Table parent = catalog.getTable(foreignKey.parentTableId());
+            Table parent = namespace.catalog().getTable(foreignKey.parentTableId());
+            rows.addDependency("pg_constraint", oid, "pg_class", indexId);
             row.set("confrelid", parent.id())
                     .set("confkey", RelationDescriber.toAttributeNumbers(parent.primaryKey()))
                     .set("confupdtype", restrictsUpdate() ? "r" : "a")
                     .set("confdeltype", isCascade() ? "c" : "a")
                     .set("confmatchtype", "s");
             rows.addRow("information_schema.referential_constraints")
-                    .set("constraint_name", name)
-                    .set("unique_constraint_name", parent.primaryKeyName())
+                    .setName("constraint_schema", "constraint_name", name)
+                    .setName("unique_constraint_schema", "unique_constraint_name", parent.primaryKeyName())
                     .set("update_rule", restrictsUpdate() ? "RESTRICT" : "NO ACTION")
                     .set("delete_rule", isCascade() ? "CASCADE" : "NO ACTION");
         }
@@ -175,6 +185,11 @@ record ConstraintDescription(
     }
 
     private static String printColumns(Table table, List<Integer> ordinals) {
-        return Definitions.createPrinter(table).printKeys(Lists.transform(ordinals, SortKey::ascending));
+        return String.join(
+                ", ",
+                Lists.transform(
+                        ordinals,
+                        ordinal ->
+                                Identifiers.quote(table.columns().get(ordinal).name())));
     }
 }

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.lockstep.sql.Identifiers;
-import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.catalog.Namespace;
+import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.catalog.View;
@@ -18,54 +20,68 @@ import io.lockstep.sql.type.TypeKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Prints the definitions of catalog objects as SQL. */
-final class Definitions {
-    private Definitions() {}
-
-    static ExpressionPrinter createPrinter(Table table) {
-        return new ExpressionPrinter(Lists.transform(table.columns(), column -> Identifiers.quote(column.name())));
+/** Prints the definitions of catalog objects as SQL, with the names that a session with one search path has to write. */
+record Definitions(Namespace namespace) {
+    ExpressionPrinter createPrinter(Table table) {
+        return new ExpressionPrinter(
+                Lists.transform(table.columns(), column -> Identifiers.quote(column.name())), namespace::formatType);
     }
 
-    static @Nullable String printDefault(Catalog catalog, Table table, int ordinal) {
+    @Nullable
+    String printDefault(Table table, int ordinal) {
         TableColumn column = table.columns().get(ordinal);
         if (column.identity() == TableColumn.Identity.SERIAL) {
-            String sequenceName = requireNonNull(catalog.findOwnedSequence(table.id(), ordinal))
-                    .name();
-            return "nextval('" + Identifiers.quote(sequenceName).replace("'", "''") + "'::regclass)";
+            Sequence sequence = requireNonNull(namespace.catalog().findOwnedSequence(table.id(), ordinal));
+            return "nextval('" + namespace.formatName(sequence.name()).replace("'", "''") + "'::regclass)";
         }
         return column.defaultValue() == null
                 ? null
-                : createPrinter(table)
-                        .print(Expressions.rewrite(column.defaultValue(), node -> restoreSpelling(catalog, node)));
+                : createPrinter(table).print(Expressions.rewrite(column.defaultValue(), this::restoreSpelling));
+    }
+
+    /** Prints a default or check of {@code table} again, which the system relations hold as {@code text} for the default search path. */
+    String reprintExpression(Table table, String text) {
+        Definitions original = new Definitions(new Namespace(namespace.catalog(), Namespace.DEFAULT_SEARCH_PATH));
+        for (int ordinal : table.getVisibleColumns()) {
+            if (text.equals(original.printDefault(table, ordinal))) {
+                return requireNonNull(printDefault(table, ordinal));
+            }
+        }
+        return table.checks().stream()
+                .map(CheckConstraint::condition)
+                .filter(condition -> text.equals(original.createPrinter(table).print(condition)))
+                .findFirst()
+                .map(createPrinter(table)::print)
+                .orElse(text);
     }
 
     /** Undoes what binding a default added: assignment casts, and ids in place of relation names. */
-    private static Expression restoreSpelling(Catalog catalog, Expression node) {
+    private Expression restoreSpelling(Expression node) {
         if (node instanceof Expression.Literal(Long oid, SqlType type) && type.is(TypeKind.REGCLASS)) {
-            return new Expression.Literal(CatalogFunctions.getRelationName(catalog, oid), type);
+            return new Expression.Literal(CatalogFunctions.getRelationName(namespace, oid), type);
         }
         return node instanceof Expression.Cast cast && !cast.isExplicit() ? cast.operand() : node;
     }
 
-    static String printIndex(Catalog catalog, Index index) {
-        return "CREATE %sINDEX %s ON public.%s USING btree (%s)"
+    String printIndex(Index index) {
+        return "CREATE %sINDEX %s ON %s USING btree (%s)"
                 .formatted(
                         index.isUnique() ? "UNIQUE " : "",
-                        Identifiers.quote(index.name()),
-                        Identifiers.quote(getRelationName(catalog, index)),
-                        printKeys(catalog, index, index.keys()));
+                        Identifiers.quote(namespace.getLocalName(index.name())),
+                        namespace.formatQualifiedName(getRelationName(index)),
+                        printKeys(index, index.keys()));
     }
 
-    static String printKeys(Catalog catalog, Index index, List<SortKey> keys) {
-        View view = catalog.findView(index.relationId());
+    String printKeys(Index index, List<SortKey> keys) {
+        View view = namespace.catalog().findView(index.relationId());
         ExpressionPrinter printer = view == null
-                ? createPrinter(catalog.getTable(index.relationId()))
+                ? createPrinter(namespace.catalog().getTable(index.relationId()))
                 : new ExpressionPrinter(Lists.transform(view.columns(), column -> Identifiers.quote(column.name())));
         return printer.printKeys(keys);
     }
 
-    static String getRelationName(Catalog catalog, Index index) {
-        View view = catalog.findView(index.relationId());
-        return view == null ? catalog.getTable(index.relationId()).name() : view.name();
+    String getRelationName(Index index) {
+        return requireNonNull(namespace.catalog().findRelation(index.relationId()))
+                .name();
     }
 }

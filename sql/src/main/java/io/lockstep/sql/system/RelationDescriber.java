@@ -1,5 +1,7 @@
 package io.lockstep.sql.system;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.analyzer.ViewText;
 import io.lockstep.sql.catalog.Catalog;
@@ -7,14 +9,17 @@ import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Grant;
 import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.catalog.Namespace;
 import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.catalog.User;
 import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.type.EnumReference;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,14 +32,20 @@ import org.jspecify.annotations.Nullable;
 final class RelationDescriber {
     private static final int DEFAULT_FRACTION_DIGITS = 6;
 
+    /** Shown for a sequence of an earlier release, so that it still reserves ranges after a dump has been loaded. */
+    private static final long EARLIER_CACHE_SIZE = 32;
+
     private final Catalog catalog;
+    private final Definitions definitions;
     private final SystemRows rows;
     private final @Nullable String owner;
     private final Set<Integer> indexedIds;
     private final Set<Integer> referencedIds;
+    private int defaultCount;
 
-    RelationDescriber(Catalog catalog, SystemRows rows) {
-        this.catalog = catalog;
+    RelationDescriber(Namespace namespace, SystemRows rows) {
+        this.catalog = namespace.catalog();
+        this.definitions = new Definitions(namespace);
         this.rows = rows;
         owner = DatabaseDescriber.getRoleNames(catalog).get(DatabaseDescriber.OWNER_OID);
         indexedIds = catalog.getAllIndexes().stream().map(Index::relationId).collect(Collectors.toSet());
@@ -60,30 +71,39 @@ final class RelationDescriber {
                 .set("relchecks", table.checks().size())
                 .set("relhastriggers", hasTriggers);
         rows.addRow("pg_tables")
-                .set("tablename", table.name())
+                .setName("schemaname", "tablename", table.name())
                 .set("tableowner", owner)
                 .set("hasindexes", indexedIds.contains(table.id()))
                 .set("hastriggers", hasTriggers);
-        rows.addRow("information_schema.tables").set("table_name", table.name()).set("table_type", "BASE TABLE");
+        rows.addRow("information_schema.tables")
+                .setName("table_schema", "table_name", table.name())
+                .set("table_type", "BASE TABLE");
         table.getVisibleColumns().forEach(ordinal -> describeColumn(table, ordinal));
     }
 
     private void describeColumn(Table table, int ordinal) {
         TableColumn column = table.columns().get(ordinal);
-        String defaultText = Definitions.printDefault(catalog, table, ordinal);
+        String defaultText = definitions.printDefault(table, ordinal);
         SystemRows.Row attribute = addAttribute(table, ordinal, column.name(), column.type())
                 .set("attnotnull", column.isNotNull())
                 .set("atthasdef", defaultText != null)
                 .set("atthasmissing", column.missingValue() != null);
         SystemRows.Row standardColumn = rows.addRow("information_schema.columns")
-                .set("table_name", table.name())
+                .setName("table_schema", "table_name", table.name())
                 .set("column_name", column.name())
                 .set("ordinal_position", ordinal + 1)
                 .set("column_default", defaultText)
                 .set("is_nullable", column.isNotNull() ? "NO" : "YES");
         describeType(standardColumn, column.type());
         if (defaultText != null) {
+            int oid = Catalog.FIRST_ID + defaultCount++;
+            Sequence ownedSequence = catalog.findOwnedSequence(table.id(), ordinal);
+            (column.identity() == TableColumn.Identity.SERIAL
+                            ? List.of(requireNonNull(ownedSequence).id())
+                            : column.getReferencedRelationIds())
+                    .forEach(id -> rows.addDependency("pg_attrdef", oid, "pg_class", id));
             rows.addRow("pg_attrdef")
+                    .set("oid", oid)
                     .set("adrelid", table.id())
                     .set("adnum", ordinal + 1)
                     .set("adbin", defaultText);
@@ -95,9 +115,24 @@ final class RelationDescriber {
         }
     }
 
-    private static void describeType(SystemRows.Row column, SqlType type) {
-        column.set("data_type", type.isArray() ? "ARRAY" : type.kind().displayName())
+    private void describeType(SystemRows.Row column, SqlType type) {
+        EnumReference enumType = type.enumType();
+        column.set(
+                        "data_type",
+                        type.isArray()
+                                ? "ARRAY"
+                                : enumType != null
+                                        ? "USER-DEFINED"
+                                        : type.kind().displayName())
                 .set("udt_name", DatabaseDescriber.getTypeName(type));
+        if (enumType != null) {
+            column.setName(
+                    "udt_schema",
+                    "udt_name",
+                    type.isArray()
+                            ? DatabaseDescriber.getArrayName(definitions.namespace(), enumType.name())
+                            : enumType.name());
+        }
         if (type.isInteger()) {
             column.set("numeric_precision", type.length() * Byte.SIZE).set("numeric_scale", 0);
         } else if (type.isFloatingPoint()) {
@@ -119,10 +154,14 @@ final class RelationDescriber {
                 .set("relnatts", view.columns().size())
                 .set("reloptions", view.isFlat() ? List.of("join_strategy=flat") : null);
         rows.addRow("pg_matviews")
-                .set("matviewname", view.name())
+                .setName("schemaname", "matviewname", view.name())
                 .set("matviewowner", owner)
                 .set("hasindexes", indexedIds.contains(view.id()))
-                .setLazily("definition", () -> ViewText.formatQuery(catalog, view));
+                .setLazily("definition", () -> ViewText.formatQuery(definitions.namespace(), view));
+        // PostgreSQL records the inputs of a view as dependencies of its rule.
+        rows.addRow("pg_rewrite").set("oid", view.id()).set("ev_class", view.id());
+        rows.addDependency("pg_rewrite", view.id(), "pg_class", view.id()).set("deptype", "i");
+        view.listInputIds().forEach(id -> rows.addDependency("pg_rewrite", view.id(), "pg_class", id));
         for (int i = 0; i < view.columns().size(); i++) {
             addAttribute(
                     view, i, view.columns().get(i).name(), view.columns().get(i).type());
@@ -145,15 +184,17 @@ final class RelationDescriber {
                                 && table.hasPrimaryKey()
                                 && table.primaryKeyName().equals(index.name()))
                 .set("indkey", toAttributeNumbers(index.getColumns()))
+                .set("indclass", Collections.nCopies(keyCount, DatabaseDescriber.OPERATOR_CLASS_OID))
+                .set("indcollation", Collections.nCopies(keyCount, 0L))
                 .set(
                         "indoption",
                         index.keys().stream()
                                 .map(key -> (key.descending() ? 1L : 0L) | (key.nullsFirst() ? 2L : 0L))
                                 .toList());
         rows.addRow("pg_indexes")
-                .set("tablename", Definitions.getRelationName(catalog, index))
-                .set("indexname", index.name())
-                .set("indexdef", Definitions.printIndex(catalog, index));
+                .setName("schemaname", "tablename", definitions.getRelationName(index))
+                .setName("schemaname", "indexname", index.name())
+                .set("indexdef", definitions.printIndex(index));
         for (ResultColumn column : catalog.getColumns(index.relationId())) {
             int position = index.getColumns().indexOf(column.attributeNumber() - 1);
             if (position >= 0) {
@@ -170,15 +211,23 @@ final class RelationDescriber {
                 .set("seqstart", sequence.start())
                 .set("seqincrement", sequence.increment())
                 .set("seqmin", sequence.minValue())
-                .set("seqmax", sequence.maxValue());
-        if (sequence.ownerTableId() == 0
-                || catalog.getTable(sequence.ownerTableId())
-                                .columns()
-                                .get(sequence.ownerColumn())
-                                .identity()
-                        == TableColumn.Identity.SERIAL) {
+                .set("seqmax", sequence.maxValue())
+                .set("seqcache", sequence.cacheSize() == 0 ? EARLIER_CACHE_SIZE : sequence.cacheSize());
+        TableColumn.Identity identity = sequence.ownerTableId() == 0
+                ? TableColumn.Identity.NONE
+                : catalog.getTable(sequence.ownerTableId())
+                        .columns()
+                        .get(sequence.ownerColumn())
+                        .identity();
+        boolean isIdentity = identity == TableColumn.Identity.ALWAYS || identity == TableColumn.Identity.BY_DEFAULT;
+        if (sequence.ownerTableId() != 0) {
+            rows.addDependency("pg_class", sequence.id(), "pg_class", sequence.ownerTableId())
+                    .set("refobjsubid", sequence.ownerColumn() + 1)
+                    .set("deptype", isIdentity ? "i" : "a");
+        }
+        if (!isIdentity) {
             rows.addRow("information_schema.sequences")
-                    .set("sequence_name", sequence.name())
+                    .setName("sequence_schema", "sequence_name", sequence.name())
                     .set("data_type", sequence.type().toString())
                     .set("numeric_precision", sequence.type().length() * Byte.SIZE)
                     .set("start_value", Long.toString(sequence.start()))
@@ -211,7 +260,8 @@ final class RelationDescriber {
             return null;
         }
         return Stream.concat(
-                        Stream.of(Map.entry(owner, relation instanceof Sequence ? "rwU" : "arwdDxt")),
+                        Stream.of(Map.entry(
+                                owner, DatabaseDescriber.getOwnerPrivileges(relation instanceof Sequence ? "s" : "r"))),
                         lettersByUser.entrySet().stream())
                 .map(entry ->
                         Identifiers.quote(entry.getKey()) + "=" + entry.getValue() + "/" + Identifiers.quote(owner))
@@ -219,9 +269,16 @@ final class RelationDescriber {
     }
 
     private SystemRows.Row addClass(CatalogObject relation, String kind) {
+        rows.addDependency(
+                "pg_class",
+                relation.id(),
+                "pg_namespace",
+                definitions.namespace().getSchemaOid(relation.name()));
+        catalog.listEnums(relation)
+                .forEach(type -> rows.addDependency("pg_class", relation.id(), "pg_type", type.id()));
         return rows.addRow("pg_class")
                 .set("oid", relation.id())
-                .set("relname", relation.name())
+                .setName("relnamespace", "relname", relation.name())
                 .set("relkind", kind)
                 .setLazily("relacl", () -> formatAccessList(relation))
                 .set("relhasindex", indexedIds.contains(relation.id()));

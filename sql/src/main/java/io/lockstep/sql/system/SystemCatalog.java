@@ -7,6 +7,8 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.HashBiMap;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Declaration;
+import io.lockstep.sql.catalog.Namespace;
 import io.lockstep.sql.plan.ResultColumn;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the system relations and catalog functions of one catalog version. */
 public final class SystemCatalog {
-    public static final int DATABASE_OID = 5;
+    public static final int DATABASE_OID = Declaration.Database.ID;
 
     /** All sessions share the rows of a catalog version, which may take megabytes. */
     private static final LoadingCache<Catalog, Map<String, List<Object[]>>> ROWS_BY_RELATION_NAME =
@@ -51,10 +53,11 @@ public final class SystemCatalog {
     }
 
     private List<Object[]> computeRows(SystemRelation relation) {
-        SystemRows rows = new SystemRows(relation);
+        Namespace namespace = new Namespace(catalog, Namespace.DEFAULT_SEARCH_PATH);
+        SystemRows rows = new SystemRows(namespace, relation);
         DatabaseDescriber.describe(catalog, rows);
-        new RelationDescriber(catalog, rows).describe();
-        ConstraintDescription.listAll(catalog).forEach(constraint -> constraint.describe(catalog, rows));
+        new RelationDescriber(namespace, rows).describe();
+        ConstraintDescription.listAll(catalog).forEach(constraint -> constraint.describe(namespace, rows));
         return rows.getRows();
     }
 
@@ -69,7 +72,8 @@ public final class SystemCatalog {
     }
 
     /** Evaluates a function for which {@link #hasFunction} is true. */
-    public @Nullable Object callFunction(String name, Object[] arguments) {
-        return requireNonNull(CatalogFunctions.BY_NAME.get(name), name).evaluate(catalog, arguments);
+    public @Nullable Object callFunction(List<String> searchPath, String name, Object[] arguments) {
+        return requireNonNull(CatalogFunctions.BY_NAME.get(name), name)
+                .evaluate(new Namespace(catalog, searchPath), arguments);
     }
 }

@@ -2,6 +2,7 @@ package io.lockstep.sql.system;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -32,6 +33,15 @@ record SystemRelation(long oid, String qualifiedName, List<ResultColumn> columns
         return ordinal;
     }
 
+    boolean isOid(String columnName) {
+        return columns.get(getOrdinal(columnName)).type().is(TypeKind.OID);
+    }
+
+    static long getOid(String nameInPgCatalog) {
+        return requireNonNull(BY_NAME.get("pg_catalog." + nameInPgCatalog), nameInPgCatalog)
+                .oid();
+    }
+
     private static ImmutableMap<String, SystemRelation> loadDefinitions() {
         String text;
         try {
@@ -50,17 +60,19 @@ record SystemRelation(long oid, String qualifiedName, List<ResultColumn> columns
         return Maps.uniqueIndex(relations, SystemRelation::qualifiedName);
     }
 
-    private static SystemRelation parseDefinition(int oid, List<String> words) {
+    private static SystemRelation parseDefinition(int defaultOid, List<String> words) {
+        List<String> header = Splitter.on('=').splitToList(words.getFirst());
+        int oid = header.size() > 1 ? Integer.parseInt(header.getLast()) : defaultOid;
         List<ResultColumn> columns = new ArrayList<>();
         Object[] defaultRow = new Object[words.size() - 1];
         for (int i = 0; i < defaultRow.length; i++) {
             List<String> parts = Splitter.on(CharMatcher.anyOf(":=")).splitToList(words.get(i + 1));
             SqlType type = SqlParser.parseType(parts.get(1));
-            columns.add(ResultColumn.of(parts.getFirst(), type));
+            columns.add(new ResultColumn(parts.getFirst(), type, oid, i + 1));
             defaultRow[i] = parts.size() > 2
                     ? TextFormat.parse(parts.get(2), type, ZoneOffset.UTC)
                     : type.is(TypeKind.BOOLEAN) ? (Object) false : null;
         }
-        return new SystemRelation(oid, words.getFirst(), List.copyOf(columns), defaultRow);
+        return new SystemRelation(oid, header.getFirst(), List.copyOf(columns), defaultRow);
     }
 }

@@ -119,7 +119,7 @@ public final class BinaryFormat {
             }
             case CHAR -> Character.toString(Byte.toUnsignedInt(input.get())).replace("\0", "");
             case INT2VECTOR, OIDVECTOR -> readArray(input, type);
-            case TEXT, VARCHAR, BPCHAR, NAME, JSON, UNKNOWN, VOID -> readText(input, type);
+            case TEXT, VARCHAR, BPCHAR, NAME, JSON, ENUM, UNKNOWN, VOID -> readText(input, type);
         };
     }
 

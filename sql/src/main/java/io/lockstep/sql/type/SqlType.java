@@ -1,5 +1,6 @@
 package io.lockstep.sql.type;
 
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -7,8 +8,13 @@ import org.jspecify.annotations.Nullable;
  * A SQL type: a base type or a one-dimensional array of it.
  *
  * @param typmod PostgreSQL's encoding of the length, precision and scale, or -1 for none
+ * @param enumType null unless this is one particular enum, or an array of it
  */
-public record SqlType(TypeKind kind, int typmod, boolean isArray) {
+public record SqlType(
+        TypeKind kind,
+        int typmod,
+        boolean isArray,
+        @Nullable EnumReference enumType) {
     public static final SqlType BOOLEAN = of(TypeKind.BOOLEAN);
     public static final SqlType SMALLINT = of(TypeKind.SMALLINT);
     public static final SqlType INTEGER = of(TypeKind.INTEGER);
@@ -52,6 +58,14 @@ public record SqlType(TypeKind kind, int typmod, boolean isArray) {
     /** PostgreSQL adds the size of a varlena header to the typmod of character and numeric types. */
     private static final int TYPMOD_OFFSET = 4;
 
+    public SqlType(TypeKind kind, int typmod, boolean isArray) {
+        this(kind, typmod, isArray, null);
+    }
+
+    public static SqlType ofEnum(EnumReference enumType) {
+        return new SqlType(TypeKind.ENUM, -1, false, enumType);
+    }
+
     public static SqlType of(TypeKind kind) {
         return new SqlType(kind, -1, false);
     }
@@ -74,7 +88,7 @@ public record SqlType(TypeKind kind, int typmod, boolean isArray) {
             return UNKNOWN;
         }
         for (TypeKind kind : TypeKind.values()) {
-            if (kind.oid() == oid || kind.arrayOid() == oid) {
+            if (kind != TypeKind.ENUM && (kind.oid() == oid || kind.arrayOid() == oid)) {
                 return new SqlType(kind, -1, kind.arrayOid() == oid);
             }
         }
@@ -82,6 +96,9 @@ public record SqlType(TypeKind kind, int typmod, boolean isArray) {
     }
 
     public int oid() {
+        if (enumType != null) {
+            return enumType.id() + (isArray ? 1 : 0);
+        }
         return isArray ? kind.arrayOid() : kind.oid();
     }
 
@@ -96,13 +113,27 @@ public record SqlType(TypeKind kind, int typmod, boolean isArray) {
     }
 
     public SqlType arrayType() {
-        return new SqlType(kind, typmod, true);
+        return new SqlType(kind, typmod, true, enumType);
+    }
+
+    /** Returns the type for {@code newEnumType}, or for any enum if that is null, instead of this enum. Other types stay unchanged. */
+    public SqlType withEnumType(@Nullable EnumReference newEnumType) {
+        return kind == TypeKind.ENUM ? new SqlType(kind, typmod, isArray, newEnumType) : this;
+    }
+
+    public SqlType withoutEnumValues() {
+        return enumType == null ? this : withEnumType(new EnumReference(enumType.id(), enumType.name(), List.of()));
+    }
+
+    /** Returns {@code text} or {@code text[]} instead of an enum or its array, and any other type unchanged. */
+    public SqlType withEnumAsText() {
+        return kind == TypeKind.ENUM ? new SqlType(TypeKind.TEXT, -1, isArray) : this;
     }
 
     /** Returns the element type of an array or vector, and any other type unchanged. */
     public SqlType elementType() {
         if (isArray) {
-            return new SqlType(kind, typmod, false);
+            return new SqlType(kind, typmod, false, enumType);
         }
         return kind == TypeKind.INT2VECTOR ? SMALLINT : kind == TypeKind.OIDVECTOR ? OID : this;
     }
@@ -187,7 +218,7 @@ public record SqlType(TypeKind kind, int typmod, boolean isArray) {
     /** Returns the name as {@code format_type} prints it, such as {@code character varying(20)[]}. */
     @Override
     public String toString() {
-        String name = kind.displayName();
+        String name = enumType == null ? kind.displayName() : enumType.name();
         if (typmod >= 0) {
             name = switch (kind) {
                 case VARCHAR, BPCHAR -> name + "(" + maxLength() + ")";

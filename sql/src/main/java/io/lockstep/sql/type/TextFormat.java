@@ -2,6 +2,7 @@ package io.lockstep.sql.type;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.CharMatcher;
@@ -58,6 +59,7 @@ public final class TextFormat {
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(text, kind, zone);
             case INTERVAL -> IntervalFormat.parse(text).toValue();
             case UUID -> parseUuid(text);
+            case ENUM -> requireNonNull(type.enumType()).parse(text);
             case BYTEA -> parseBytea(text);
             case JSONB, JSON -> parseJson(text, kind);
             case INT2VECTOR, OIDVECTOR ->
@@ -101,6 +103,7 @@ public final class TextFormat {
     /** Formats {@code value}. A {@code reg*} value prints as a number: only a cast to text resolves its name. */
     public static String format(Object value, SqlType type, ZoneId zone) {
         return switch (value) {
+            case String text when type.kind() == TypeKind.ENUM -> EnumReference.getLabel(text);
             case String text ->
                 type.kind() == TypeKind.BPCHAR && type.typmod() >= 0 ? padText(text, type.maxLength()) : text;
             case Long number -> formatLong(number, type.kind(), zone);

@@ -62,6 +62,8 @@ public enum TypeKind {
     INT2VECTOR(22, 1006, -1, 'A', "int2vector", "int2vector"),
     /** List of Longs, subscripted from 0. */
     OIDVECTOR(30, 1013, -1, 'A', "oidvector", "oidvector"),
+    /** String: the label's sort key, a space, and the label. Each enum has OIDs of its own; these stand for any. */
+    ENUM(3500, 2277, -1, 'E', "anyenum", "anyenum"),
     /** String: a literal or parameter whose type is not inferred yet. */
     UNKNOWN(705, 0, -2, 'X', "unknown", "unknown"),
     /** The empty String. */

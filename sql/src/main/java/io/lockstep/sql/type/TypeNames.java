@@ -6,6 +6,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves the type names of SQL text. */
 public final class TypeNames {
@@ -24,7 +25,7 @@ public final class TypeNames {
     /**
      * Returns the type for a lower-case, unqualified {@code name} with single spaces, such as {@code int8} or {@code
      * timestamp with time zone}, and its parenthesized {@code modifiers}. {@code char} is {@code character(1)}; the
-     * single-byte type is spelled with its double quotes.
+     * single-byte type is spelled with its double quotes. Any other name is an unresolved {@link EnumReference}.
      */
     public static SqlType resolve(String name, List<Integer> modifiers) {
         if (name.equals("float")) {
@@ -32,7 +33,16 @@ public final class TypeNames {
                     ? SqlType.DOUBLE
                     : SqlType.REAL;
         }
-        TypeKind kind = resolveKind(name);
+        TypeKind kind = findKind(name);
+        if (kind == null) {
+            if (UNSUPPORTED_NAMES.contains(name.replace(' ', '_'))) {
+                throw SqlException.unsupported("type " + name);
+            }
+            if (!modifiers.isEmpty()) {
+                throw createMissingTypeError(name);
+            }
+            return SqlType.ofEnum(new EnumReference(EnumReference.UNRESOLVED_ID, name, List.of()));
+        }
         if (modifiers.isEmpty()) {
             return kind == TypeKind.BPCHAR && !name.equals("bpchar")
                     ? SqlType.bpchar(1)
@@ -56,7 +66,11 @@ public final class TypeNames {
         };
     }
 
-    private static TypeKind resolveKind(String name) {
+    public static SqlException createMissingTypeError(String name) {
+        return new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist");
+    }
+
+    private static @Nullable TypeKind findKind(String name) {
         return switch (name) {
             case "int" -> TypeKind.INTEGER;
             case "decimal", "dec" -> TypeKind.NUMERIC;
@@ -66,10 +80,9 @@ public final class TypeNames {
                 Arrays.stream(TypeKind.values())
                         .filter(kind -> kind.catalogName().equals(name)
                                 || kind.displayName().equals(name))
+                        .filter(kind -> kind != TypeKind.ENUM)
                         .findFirst()
-                        .orElseThrow(() -> UNSUPPORTED_NAMES.contains(name.replace(' ', '_'))
-                                ? SqlException.unsupported("type " + name)
-                                : new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist"));
+                        .orElse(null);
         };
     }
 

@@ -9,6 +9,7 @@ import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.ExpressionSource;
 import io.lockstep.sql.catalog.InvalidDefinition;
+import io.lockstep.sql.catalog.Namespace;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.expression.Evaluator;
@@ -196,9 +197,9 @@ class CatalogRebinderTest {
                 ALTER MATERIALIZED VIEW v RENAME TO t
                 """);
 
-        assertThat(ViewText.formatQuery(schema.getCatalog(), getView("t")))
+        assertThat(ViewText.formatQuery(Namespace.create(schema.getCatalog(), null), getView("t")))
                 .isEqualTo("WITH t AS (TABLE public.\"New\") SELECT t.id FROM t JOIN public.\"New\" u USING (id)");
-        assertThat(ViewText.formatQuery(schema.getCatalog(), getView("w")))
+        assertThat(ViewText.formatQuery(Namespace.create(schema.getCatalog(), null), getView("w")))
                 .isEqualTo("SELECT v.id AS t FROM public.t AS v, ONLY public.\"New\" AS t");
     }
 

@@ -2,6 +2,7 @@ package io.lockstep.testing.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.sql.expression.BindingRules;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.ExpressionFactory;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class ArrayCastRevisionTest {
     @Test
     void blankElementIsKept() {
-        ExpressionFactory factory = new ExpressionFactory(EvaluationContext.EMPTY, (_, _) -> {});
+        ExpressionFactory factory = new ExpressionFactory(EvaluationContext.EMPTY, BindingRules.DEFAULT, (_, _) -> {});
         String text = " { \u3000 }";
 
         for (Expression operand :

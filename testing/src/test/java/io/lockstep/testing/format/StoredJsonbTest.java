@@ -2,6 +2,7 @@ package io.lockstep.testing.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.sql.expression.BindingRules;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.ExpressionFactory;
@@ -27,7 +28,7 @@ class StoredJsonbTest {
     @ParameterizedTest(name = "{index}")
     @MethodSource("listTemplates")
     void valueCanBeCompared(String template) {
-        ExpressionFactory factory = new ExpressionFactory(EvaluationContext.EMPTY, (_, _) -> {});
+        ExpressionFactory factory = new ExpressionFactory(EvaluationContext.EMPTY, BindingRules.DEFAULT, (_, _) -> {});
         List<Expression> tests = List.of(
                 factory.createOperator("=", LEFT, RIGHT),
                 factory.createOperator("@>", LEFT, RIGHT),

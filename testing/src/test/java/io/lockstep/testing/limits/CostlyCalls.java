@@ -1,14 +1,17 @@
 package io.lockstep.testing.limits;
 
 import com.google.common.collect.Lists;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.function.CastRules;
 import io.lockstep.sql.function.FunctionRegistry;
 import io.lockstep.sql.function.ScalarFunction;
 import io.lockstep.sql.parser.SqlParser;
+import io.lockstep.sql.type.EnumReference;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -18,6 +21,9 @@ import java.util.stream.Stream;
 
 /** Combines every registered function, operator and cast with arguments that are costly for their types. */
 final class CostlyCalls {
+    private static final EnumReference SAMPLE_ENUM =
+            new EnumReference(Catalog.FIRST_ID, "sample", List.of(EnumReference.createValue(BigDecimal.ONE, "1")));
+
     private static final List<String> TEXTS = List.of(
             "repeat('a', #)",
             "repeat('a', # / 2) || 'b'",
@@ -79,7 +85,9 @@ final class CostlyCalls {
     static List<Call> listCalls(int length, int maxCallsPerOverload) {
         CostlyCalls builder = new CostlyCalls(length, maxCallsPerOverload);
         for (ScalarFunction function : FunctionRegistry.listFunctions()) {
-            List<SqlType> types = function.parameterTypes();
+            List<SqlType> types = function.parameterTypes().stream()
+                    .map(type -> type.withEnumType(SAMPLE_ENUM))
+                    .toList();
             List<Expression> columns = IntStream.range(0, types.size())
                     .<Expression>mapToObj(index -> new Expression.Column(index, types.get(index)))
                     .toList();
@@ -105,7 +113,7 @@ final class CostlyCalls {
         return Stream.concat(
                         Stream.of(TypeKind.values())
                                 .filter(kind -> kind.arrayOid() != 0 && kind.category() != 'A')
-                                .map(SqlType::of),
+                                .map(kind -> SqlType.of(kind).withEnumType(SAMPLE_ENUM)),
                         Stream.of(SqlParser.parseType("char(10485760)")))
                 .flatMap(type -> Stream.of(type, type.arrayType()))
                 .toList();

@@ -49,6 +49,9 @@ final class SqlCompatibilityIT {
         "volatile-calls, extended",
         "clause-semantics, simple",
         "schema-changes, extended",
+        "enums, simple",
+        "enums, extended",
+        "schemas, simple",
         "edge-cases, simple"
     })
     void matchesPostgres(String scriptName, String queryMode) throws Exception {

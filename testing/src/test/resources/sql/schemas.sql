@@ -1,0 +1,128 @@
+CREATE SCHEMA sales;
+CREATE SCHEMA sales;
+CREATE SCHEMA IF NOT EXISTS sales;
+CREATE SCHEMA IF NOT EXISTS public;
+CREATE SCHEMA "Old Sales" AUTHORIZATION CURRENT_USER;
+CREATE SCHEMA pg_mine;
+CREATE TABLE missing.orders (id int PRIMARY KEY);
+CREATE TABLE orders (id int PRIMARY KEY, note text);
+CREATE TYPE sales.state AS ENUM ('open', 'closed');
+CREATE TABLE sales.orders (
+  id serial PRIMARY KEY, parent int REFERENCES sales.orders, total int CONSTRAINT positive CHECK (orders.total > 0),
+  state sales.state DEFAULT 'open', CONSTRAINT one_total UNIQUE (id, total));
+CREATE TABLE "Old Sales".orders (id int PRIMARY KEY REFERENCES sales.orders);
+CREATE TABLE sales.orders (id int PRIMARY KEY);
+CREATE TABLE "a.b" (id int PRIMARY KEY);
+CREATE INDEX by_total ON sales.orders (total);
+CREATE INDEX by_total ON orders (note text_pattern_ops DESC NULLS LAST);
+INSERT INTO orders VALUES (1, 'public');
+INSERT INTO sales.orders (total) VALUES (10) RETURNING *;
+INSERT INTO sales.orders (total) VALUES (0);
+INSERT INTO sales.orders VALUES (1, NULL, 10) ON CONFLICT ON CONSTRAINT orders_pkey DO UPDATE SET total = orders.total + 1;
+INSERT INTO "Old Sales".orders VALUES (1);
+INSERT INTO "Old Sales".orders VALUES (2);
+SELECT * FROM orders;
+SELECT sales.orders.total, p.note FROM sales.orders JOIN public.orders p USING (id);
+SELECT * FROM missing.orders;
+SELECT 'open'::state;
+SELECT n.nspname, c.relname, c.relkind, c.oid::regclass::text, pg_table_is_visible(c.oid) FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+  WHERE n.nspname IN ('sales', 'Old Sales') ORDER BY 1, 2;
+SELECT conname, pg_get_constraintdef(oid, true) FROM pg_constraint WHERE conrelid = 'sales.orders'::regclass ORDER BY 1;
+SELECT schemaname, indexname, indexdef FROM pg_indexes WHERE schemaname = 'sales' ORDER BY 2;
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'sales.orders'::regclass ORDER BY adnum;
+SELECT table_schema::text FROM information_schema.tables WHERE table_name = 'orders' ORDER BY 1;
+SELECT pg_get_serial_sequence('sales.orders', 'id'), nextval('sales.orders_id_seq');
+
+PREPARE first_order AS SELECT id, to_jsonb(count(*)) FROM orders GROUP BY id;
+SET search_path = missing, sales, "Old Sales", public;
+SHOW search_path;
+SELECT current_schema(), current_schemas(true)::text;
+SELECT * FROM orders;
+SELECT 'open'::state, 'orders'::regclass::text, 'public.orders'::regclass::text;
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'orders'::regclass ORDER BY adnum;
+CREATE TABLE lines (id int PRIMARY KEY REFERENCES orders, state state);
+CREATE MATERIALIZED VIEW open_orders AS SELECT orders.id, total FROM orders WHERE state = 'open'::state;
+ALTER TABLE orders RENAME TO purchases;
+SELECT * FROM orders;
+SELECT set_config('search_path', '', false);
+SELECT current_schema();
+SELECT * FROM orders;
+CREATE TABLE nowhere (id int PRIMARY KEY);
+SELECT 'public.orders'::regclass::text;
+RESET search_path;
+EXECUTE first_order;
+DEALLOCATE first_order;
+SELECT * FROM orders;
+SELECT * FROM sales.open_orders;
+SELECT pg_get_viewdef('sales.open_orders'::regclass) LIKE '%sales.purchases%';
+SELECT count(*) FROM sales.lines;
+ALTER TABLE sales.purchases DROP CONSTRAINT positive, DROP CONSTRAINT one_total;
+ALTER INDEX sales.by_total RENAME TO by_amount;
+DROP INDEX by_amount;
+DROP INDEX sales.by_amount;
+
+BEGIN;
+CREATE SCHEMA undone;
+CREATE TYPE undone.state AS ENUM ('new');
+CREATE TABLE undone.items (id int PRIMARY KEY, state undone.state);
+INSERT INTO undone.items VALUES (1, 'new');
+SELECT * FROM undone.items;
+ROLLBACK;
+SELECT count(*) FROM pg_namespace WHERE nspname = 'undone';
+
+-- Comments and owners
+COMMENT ON TABLE sales.purchases IS 'first';
+COMMENT ON TABLE sales.purchases IS 'second';
+COMMENT ON COLUMN sales.purchases.total IS 'euros';
+COMMENT ON COLUMN orders.note IS 'free text';
+COMMENT ON COLUMN orders.note IS NULL;
+COMMENT ON COLUMN orders.missing IS 'none';
+COMMENT ON INDEX orders_pkey IS 'key';
+COMMENT ON TYPE sales.state IS 'progress';
+COMMENT ON SCHEMA sales IS 'income';
+COMMENT ON TABLE missing IS 'none';
+SELECT obj_description('sales.purchases'::regclass, 'pg_class'), col_description('sales.purchases'::regclass, 3), col_description('orders'::regclass, 2);
+SELECT classoid::regclass::text, objsubid, description FROM pg_description WHERE objoid >= 16384 ORDER BY description;
+ALTER TABLE orders OWNER TO CURRENT_USER;
+ALTER TABLE orders OWNER TO nobody_here;
+ALTER TYPE sales.state OWNER TO CURRENT_USER;
+ALTER SCHEMA missing OWNER TO CURRENT_USER;
+
+-- A sequence as a dump declares it
+CREATE TABLE tickets (id int NOT NULL, other int);
+CREATE SEQUENCE tickets_id_seq AS integer START WITH 1 INCREMENT BY 1 NO MINVALUE NO MAXVALUE CACHE 1;
+ALTER SEQUENCE tickets_id_seq OWNED BY public.tickets.id;
+ALTER TABLE ONLY tickets ADD CONSTRAINT tickets_pkey PRIMARY KEY (id);
+INSERT INTO tickets DEFAULT VALUES;
+ALTER TABLE ONLY tickets ALTER COLUMN id SET DEFAULT nextval('public.tickets_id_seq'::regclass);
+SELECT last_value, is_called FROM tickets_id_seq;
+SELECT setval(pg_get_serial_sequence('tickets', 'id'), 41);
+INSERT INTO tickets DEFAULT VALUES RETURNING id;
+SELECT last_value, is_called FROM tickets_id_seq;
+DROP SEQUENCE tickets_id_seq;
+ALTER SEQUENCE tickets_id_seq AS bigint CACHE 5;
+ALTER SEQUENCE tickets_id_seq CACHE 0;
+SELECT seqtypid::regtype::text, seqmax, seqcache FROM pg_sequence WHERE seqrelid = 'tickets_id_seq'::regclass;
+CREATE SEQUENCE others;
+ALTER SEQUENCE others OWNED BY tickets.other;
+ALTER TABLE tickets DROP other;
+SELECT to_regclass('others')::text;
+ALTER TABLE sales.lines ALTER id ADD GENERATED BY DEFAULT AS IDENTITY (SEQUENCE NAME sales.line_numbers START WITH 5 CACHE 1);
+SELECT pg_get_serial_sequence('sales.lines', 'id');
+DROP TABLE tickets;
+SELECT to_regclass('tickets_id_seq')::text;
+
+SET TIME ZONE INTERVAL '-05:30' HOUR TO MINUTE;
+SELECT current_setting('TimeZone'), '2024-01-01 00:00+00'::timestamptz::text;
+SET TIME ZONE INTERVAL '+00:00' HOUR TO MINUTE;
+SELECT current_setting('TimeZone'), '2024-01-01 00:00+00'::timestamptz::text;
+SELECT * FROM jsonb_each('{"a": [1], "b": "x"}') e JOIN jsonb_each_text('{"b": "y", "c": null}') t USING (key);
+
+DROP SCHEMA sales;
+DROP SCHEMA missing;
+DROP SCHEMA IF EXISTS missing;
+DROP SCHEMA sales CASCADE;
+SELECT count(*) FROM pg_constraint WHERE conrelid = '"Old Sales".orders'::regclass;
+DROP TABLE "Old Sales".orders, orders, "a.b";
+DROP SCHEMA "Old Sales";
+SELECT count(*) FROM pg_description WHERE objoid >= 16384;
