@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
  * another thread. An exception that escapes a task stops the node.
  */
 public interface EventLoop extends Executor {
-    /** Returns monotonic time. Only leases depend on its rate. */
+    /** Returns monotonic time, which includes suspensions of the machine. Only leases depend on its rate. */
     long nowNanos();
 
     /** Returns microseconds since the Unix epoch. It may jump in either direction. */

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.memory.MemoryPool;
+import io.lockstep.runtime.os.BootClock;
 import io.lockstep.runtime.work.ComputeThread;
 import io.lockstep.runtime.work.TaskTracker;
 import io.netty.channel.ManualIoEventLoop;
@@ -87,7 +88,7 @@ public final class SystemEventLoop implements EventLoop {
 
     @Override
     public long nowNanos() {
-        return System.nanoTime();
+        return BootClock.readNanos();
     }
 
     @Override
