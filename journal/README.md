@@ -10,6 +10,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 
 - [Consensus: our own Raft core and one shared log](design/consensus.md): its pacer is **superseded** by [write rounds](design/write-rounds.md)
 - [Restarting from an old or empty disk](design/restart-rule.md)
+- [Creating a cluster needs a file](design/creation-marker.md)
 - [The runtime: lanes, the record codec and peer authentication](design/runtime.md): its codec is **superseded** by [formats](design/formats.md)
 - [Formats that allow rolling upgrades](design/formats.md): its feature gates are **superseded** by [the full stop](design/full-stop-upgrade.md)
 - [An upgrade with a full stop](design/full-stop-upgrade.md)
@@ -21,6 +22,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Placement that rests](design/placement.md)
 - [Failed fsyncs, damaged files and full disks](design/disk-failures.md)
 - [A cut-off node answered from an old schema](design/serving-lease.md)
+- [A lease's clock includes suspension](design/lease-clock.md)
 - [Stuck event loops](design/stuck-loops.md)
 - [The first use of the links between shard nodes](design/cold-links.md)
 - [TLS by default beyond loopback](design/client-encryption.md)
@@ -231,7 +233,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [A replaced machine kept voting](bugs/membership/replaced-machine-keeps-voting.md)
 - [A replaced machine at its replacement's address took the id back](bugs/membership/replaced-machine-same-address.md)
 - [A replacement at a new address never joined](bugs/membership/replacement-at-a-new-address.md)
-- [A replaced sole seed created a second cluster](bugs/membership/sole-seed-forks-cluster.md)
+- [A replaced sole seed created a second cluster](bugs/membership/sole-seed-forks-cluster.md): **superseded** by [the creation marker](design/creation-marker.md)
 - [Writes stayed throttled without a controller](bugs/membership/stale-pacing.md)
 
 ### Resource limits

@@ -1,5 +1,7 @@
 # A disk from a group of one replica lost writes
 
+For empty seeds, [the creation marker](../../design/creation-marker.md) supersedes this entry.
+
 **Found by** an earlier review, as a suspicion, and reproduced in the simulator.
 
 **Symptom.** A shard grew from one replica to three, and its first node returned with a disk from before. It served 30 of 40 acknowledged

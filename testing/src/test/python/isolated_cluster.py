@@ -102,6 +102,10 @@ def start_cluster(nodes):
     )
     for node in nodes:
         node.boot_machine()
+        if node.node_id == 0:
+            data_directory = node.disk.mount_path / "data"
+            data_directory.mkdir()
+            (data_directory / "create-cluster").touch()
         node.start_process()
     wait_until(lambda: all(node.count_up_nodes() == len(nodes) for node in nodes), 180, "all nodes to be up")
 

@@ -52,6 +52,7 @@ public final class ControllerHost {
     private final NodeRuntime runtime;
     private final ClusterBootstrap bootstrap;
     private final SurvivorDiscovery discovery;
+    private final CreationMarker creationMarker;
     private final ControllerReplica replica;
     private final SchemaRecorder schemaRecorder;
     private final ClusterMember member;
@@ -91,8 +92,11 @@ public final class ControllerHost {
         this.schemaRecorder = new SchemaRecorder(rpc.endpoint().loop(), runtime.disk());
         this.deadlocks = new DeadlockDetector(rpc.endpoint().loop());
         this.discovery = new SurvivorDiscovery(runtime, rpc, replicationHosts, bootstrap, descriptor, identity);
-        this.replica = new ControllerReplica(
-                runtime, replication, rpc, bootstrap, discovery, mayCreateCluster(runtime, bootstrap, identity));
+        this.creationMarker = new CreationMarker(runtime.disk(), rpc.endpoint().loop());
+        if (identity != null) {
+            creationMarker.retire();
+        }
+        this.replica = new ControllerReplica(runtime, replication, rpc, bootstrap, discovery, creationMarker);
         this.member = new ClusterMember(runtime, replicationHosts, descriptor, bootstrap.seedIds(), identity, () -> {
             replica.onNodeJoined(new ShardClient(runtime, Service.CONTROLLER.lane(), clusterView()));
 
@@ -106,13 +110,23 @@ public final class ControllerHost {
                     .addCaughtUpCondition(new UpgradeReadiness(rpc.endpoint().loop(), clusterView())::isReady);
             onJoined.accept(this);
         });
-        member.setIdentityListener(this::followPlacement);
+        member.setIdentityListener(() -> {
+            creationMarker.retire();
+            followPlacement();
+        });
         expireLockWaits();
         knownVoters = identity == null ? bootstrap.seedIds() : identity.controllerVoters();
         boolean hasLog = replication.listStoredGroupIds().contains(GroupPlacement.CONTROLLER_GROUP_ID);
         boolean isSoleVoter = knownVoters.equals(List.of(runtime.nodeId()));
-        // A sole voter, or seeds that are all empty, would continue without a cluster that has grown beyond them.
-        if (!bootstrap.acceptDataLoss() && (identity != null ? isSoleVoter : !hasLog && !isSoleVoter)) {
+        if (identity == null && !hasLog && knownVoters.contains(runtime.nodeId()) && !creationMarker.allowsCreation()) {
+            LoggerFactory.getLogger(ControllerHost.class)
+                    .info(
+                            "Node {} is a seed without data, and waits for its cluster. To create a new cluster, put an empty file named {} in the data directory of one seed",
+                            runtime.nodeId(),
+                            CreationMarker.FILE_NAME);
+        }
+        // A sole voter would continue without a cluster that has grown beyond it.
+        if (!bootstrap.acceptDataLoss() && identity != null && isSoleVoter) {
             rpc.endpoint().loop().schedule(LISTENING_NANOS, () -> startFromLocalKnowledge(hasLog));
         } else {
             startFromLocalKnowledge(hasLog);
@@ -163,24 +177,6 @@ public final class ControllerHost {
         return member.isCaughtUp();
     }
 
-    /** Several empty seeds confirm to each other that the cluster is new. A sole one may be cut off from its cluster. */
-    private static boolean mayCreateCluster(
-            NodeRuntime runtime, ClusterBootstrap bootstrap, @Nullable ClusterIdentity identity) throws IOException {
-        if (identity != null) {
-            return false;
-        }
-        if (bootstrap.seedIds().equals(List.of(runtime.nodeId()))
-                && !runtime.disk().list("").contains(ClusterBootstrap.CREATION_MARKER)) {
-            LoggerFactory.getLogger(ControllerHost.class)
-                    .warn(
-                            "Node {} is the only seed and has no data, so it waits for its cluster to contact it. To create a new cluster, put an empty file named {} in the data directory and start it again",
-                            runtime.nodeId(),
-                            ClusterBootstrap.CREATION_MARKER);
-            return false;
-        }
-        return true;
-    }
-
     private void expireLockWaits() {
         deadlocks.removeExpiredWaits();
         rpc.endpoint().loop().schedule(LOCK_WAIT_EXPIRY_INTERVAL_NANOS, this::expireLockWaits);
@@ -204,6 +200,7 @@ public final class ControllerHost {
     /** With an old disk or stale metadata this node may be a member without knowing it, and peers wait for its reply. */
     private void scheduleMembershipCheck() {
         rpc.endpoint().loop().schedule(MEMBERSHIP_CHECK_INTERVAL_NANOS, () -> {
+            creationMarker.refresh();
             List<Integer> queryingIds = replica.pollUnansweredQueries();
             if (member.hasJoined() && clusterView().isConnected()) {
                 followPlacement();

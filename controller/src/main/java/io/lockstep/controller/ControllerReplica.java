@@ -49,7 +49,7 @@ final class ControllerReplica implements StateMachine {
     private final CheckpointStore checkpoints;
 
     private final SurvivorDiscovery discovery;
-    private final boolean mayCreateCluster;
+    private final CreationMarker creationMarker;
     private LogPosition appliedPosition = LogPosition.ZERO;
     private long lostLeadershipCount;
     private boolean checkpointScheduled;
@@ -67,9 +67,9 @@ final class ControllerReplica implements StateMachine {
             RpcEndpoint rpc,
             ClusterBootstrap bootstrap,
             SurvivorDiscovery discovery,
-            boolean mayCreateCluster)
+            CreationMarker creationMarker)
             throws IOException {
-        this.mayCreateCluster = mayCreateCluster;
+        this.creationMarker = creationMarker;
         this.discovery = discovery;
 
         this.replication = replication;
@@ -139,7 +139,12 @@ final class ControllerReplica implements StateMachine {
 
     @Override
     public boolean mayCreateGroup() {
-        return mayCreateCluster;
+        return creationMarker.allowsCreation();
+    }
+
+    @Override
+    public boolean isGroupKnownToExist() {
+        return creationMarker.isRetired();
     }
 
     @Override

@@ -39,6 +39,8 @@ import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.type.SqlType;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -121,6 +123,11 @@ final class ControllerCluster {
         this.bootstrap =
                 new ClusterBootstrap(List.of(0, 1, 2), nodeCount, settings, Catalog.EMPTY, false, List.of(), List.of());
         this.rolesByNodeId = rolesByNodeId;
+        try {
+            simulation.node(0).disk().open(CreationMarker.FILE_NAME).close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         IntStream.range(0, nodeCount).forEach(this::startNode);
         runUntil(() -> members.size() == nodeCount);
         awaitStable();

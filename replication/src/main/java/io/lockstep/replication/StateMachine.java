@@ -21,9 +21,14 @@ public interface StateMachine {
         return true;
     }
 
-    /** Returns false if the group is known to have had entries, so that empty logs on all replicas are a loss. */
+    /** Returns whether the group may start with empty logs on all replicas. Otherwise it waits. */
     default boolean mayCreateGroup() {
         return true;
+    }
+
+    /** Returns whether the group is known to have had entries, so that empty logs on all replicas are a loss. */
+    default boolean isGroupKnownToExist() {
+        return !mayCreateGroup();
     }
 
     /** Signals that this replica leads and has applied its whole log, so it may propose. A term may repeat. */

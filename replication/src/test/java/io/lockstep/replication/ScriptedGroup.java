@@ -303,6 +303,11 @@ final class ScriptedGroup {
         }
 
         @Override
+        public boolean isGroupKnownToExist() {
+            return false;
+        }
+
+        @Override
         public boolean canApply() {
             return true;
         }

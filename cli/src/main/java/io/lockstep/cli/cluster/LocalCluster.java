@@ -82,7 +82,10 @@ public final class LocalCluster {
         options.forEach((name, value) -> {
             Object previous = settings.setProperty(name, value);
             checkArgument(
-                    !hasData || List.of("node-memory", "pin-cpus").contains(name) || value.equals(previous),
+                    !hasData
+                            || List.of("node-memory", "node-threads", "pin-cpus")
+                                    .contains(name)
+                            || value.equals(previous),
                     "the cluster in %s was created with --%s %s, not %s",
                     directory,
                     name,
@@ -159,8 +162,12 @@ public final class LocalCluster {
         for (LocalNode node : stoppedNodes) {
             node.checkPortsAreFree();
         }
-        if (nodes.size() == 1) {
+        if (nodes.stream().noneMatch(LocalNode::hasEverStarted)) {
             nodes.getFirst().allowClusterCreation();
+        } else if (nodes.stream().noneMatch(LocalNode::hasDataDirectory)) {
+            System.out.printf(
+                    "No node has data, so they wait for other nodes of their cluster. For a new, empty cluster: touch %s%n",
+                    nodes.getFirst().creationMarker());
         }
         Map<LocalNode, Process> processes = new LinkedHashMap<>();
         try {
@@ -231,7 +238,7 @@ public final class LocalCluster {
     private Properties createNodeConfig(int nodeId) {
         Properties config = new Properties();
         config.putAll(settings);
-        config.keySet().removeAll(List.of("port", "nodes", "node-memory"));
+        config.keySet().removeAll(List.of("port", "nodes", "node-memory", "node-threads"));
         config.setProperty(
                 "seeds",
                 nodes.stream()
@@ -240,10 +247,8 @@ public final class LocalCluster {
                         .collect(Collectors.joining(",")));
         config.setProperty("initial-nodes", Integer.toString(nodes.size()));
         config.setProperty("memory", Long.toString(getNodeMemory().processBytes()));
-        config.setProperty(
-                "threads",
-                Integer.toString(
-                        Math.clamp(Runtime.getRuntime().availableProcessors() / nodes.size(), 1, MAX_LOOP_COUNT)));
+        int defaultLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / nodes.size(), 1, MAX_LOOP_COUNT);
+        config.setProperty("threads", settings.getProperty("node-threads", Integer.toString(defaultLoopCount)));
         if (settings.containsKey("pin-cpus")) {
             List<String> cpus = Splitter.on(',').splitToList(settings.getProperty("pin-cpus"));
             checkArgument(cpus.size() >= nodes.size(), "--pin-cpus needs a CPU for each of %s nodes", nodes.size());

@@ -3,7 +3,7 @@ package io.lockstep.cli.cluster;
 import com.google.common.base.Stopwatch;
 import io.lockstep.cli.node.NodeDefaults;
 import io.lockstep.cli.node.PropertyFiles;
-import io.lockstep.controller.agent.ClusterBootstrap;
+import io.lockstep.controller.CreationMarker;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.system.DurableFiles;
 import java.io.IOException;
@@ -85,13 +85,18 @@ public record LocalNode(Path clusterDirectory, int id, int sqlPort, int peerPort
         return Files.exists(resolveFile(""));
     }
 
-    /** Lets this node create a cluster as its sole seed, unless it has ever been started. */
+    /** The pid file and the log outlast a wiped data directory. */
+    boolean hasEverStarted() {
+        return Files.exists(resolveFile(".pid")) || Files.exists(resolveFile(".log"));
+    }
+
+    Path creationMarker() {
+        return resolveFile("").resolve(CreationMarker.FILE_NAME);
+    }
+
     void allowClusterCreation() throws IOException {
-        if (Files.notExists(resolveFile(".pid")) && Files.notExists(resolveFile(".log"))) {
-            Files.write(
-                    DurableFiles.createDirectories(resolveFile("")).resolve(ClusterBootstrap.CREATION_MARKER),
-                    new byte[0]);
-        }
+        DurableFiles.createDirectories(resolveFile(""));
+        Files.write(creationMarker(), new byte[0]);
     }
 
     void checkPortsAreFree() throws IOException, InterruptedException {

@@ -22,7 +22,4 @@ public record ClusterBootstrap(
         Catalog catalog,
         boolean acceptDataLoss,
         List<Integer> lostNodeIds,
-        List<Integer> survivingNodeIds) {
-    /** The file in the data directory without which a sole seed creates no cluster. */
-    public static final String CREATION_MARKER = "create-cluster";
-}
+        List<Integer> survivingNodeIds) {}

@@ -424,6 +424,11 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     }
 
     @Override
+    public boolean isGroupKnownToExist() {
+        return stateMachine.isGroupKnownToExist();
+    }
+
+    @Override
     public boolean canApply() {
         return stateMachine.canApply();
     }

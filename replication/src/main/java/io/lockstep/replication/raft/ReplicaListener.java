@@ -33,6 +33,9 @@ public interface ReplicaListener {
     /** Returns whether the group may start with empty logs on all replicas. */
     boolean mayCreateGroup();
 
+    /** Returns whether empty logs on all replicas are a loss. */
+    boolean isGroupKnownToExist();
+
     /** Returns whether the state machine accepts entries at present. */
     boolean canApply();
 

@@ -128,6 +128,8 @@ final class RestartRecovery {
     void answerQuery(int senderId, RecoveryQuery query, @Nullable LogPosition barrier) {
         if (query.createsGroup() && log.lastIndex() == 0) {
             state.setExpectsEmptyLog(true);
+            // This replica's own reply in the current pass has its log as missing.
+            replies.computeIfPresent(state.nodeId, (_, own) -> createReply(own.query(), null));
         }
         if (state.isRecoveryRecordDurable()) {
             state.listener.send(senderId, createReply(query, barrier));
@@ -203,7 +205,7 @@ final class RestartRecovery {
                 || !replies.keySet().containsAll(requiredNodeIds)
                 || !haveKnownVotersReplied(state.nodeId)
                 || !memberIds.stream().allMatch(this::haveKnownVotersReplied)
-                || isMajorityDamaged(membership, isEmpty && state.listener.mayCreateGroup())) {
+                || isMajorityDamaged(membership, isEmpty)) {
             return;
         }
         if (memberIds.stream().allMatch(this::hasRepliedTwiceFromOneIncarnation)) {
@@ -234,12 +236,16 @@ final class RestartRecovery {
                 && earlier.incarnation() == requireNonNull(replies.get(nodeId)).incarnation();
     }
 
-    private boolean isMajorityDamaged(Membership membership, boolean isNewGroup) {
+    private boolean isMajorityDamaged(Membership membership, boolean areLogsEmpty) {
+        boolean isNewGroup = areLogsEmpty && state.listener.mayCreateGroup();
         Set<Integer> damagedIds = Maps.filterValues(
                         replies, reply -> reply.logDamaged() || (reply.logMissing() && !isNewGroup))
                 .keySet();
         boolean damaged = ReplicaState.isMajority(membership.voters(), damagedIds::contains);
-        if (damaged && !damageReported) {
+        boolean awaitsCreation = areLogsEmpty
+                && !state.listener.isGroupKnownToExist()
+                && replies.values().stream().noneMatch(RecoveryReply::logDamaged);
+        if (damaged && !awaitsCreation && !damageReported) {
             damageReported = true;
             LOG.error(
                     "{} refuses to recover: the logs of nodes {} are corrupt or missing, so acknowledged writes may be lost."

@@ -9,6 +9,7 @@ import com.google.common.collect.Sets;
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.PortRange;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -154,6 +155,9 @@ class ShardOutageIT {
 
     private void startNode(String roles, int zone) throws IOException {
         int nodeId = commands.size();
+        if (nodeId == 0) {
+            Files.createFile(Files.createDirectory(directory.resolve("node-0")).resolve("create-cluster"));
+        }
         ProcessBuilder command = new ProcessBuilder(
                         Commands.PROJECT_ROOT.resolve("bin/lockstep").toString(),
                         "node",

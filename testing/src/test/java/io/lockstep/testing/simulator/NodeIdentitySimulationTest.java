@@ -2,14 +2,13 @@ package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lockstep.controller.agent.ClusterBootstrap;
+import io.lockstep.controller.CreationMarker;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.simulation.SeedRunner;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.testing.KnownBug;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -87,20 +86,25 @@ class NodeIdentitySimulationTest {
     void replacedMachineDoesNotDisplaceARunningReplacementAtItsAddress() {
         runSeeds(seed -> {
             SimulatedCluster cluster = startCluster(seed);
-            cluster.useStableAddresses();
-            Simulation simulation = cluster.simulation();
-            SimulatedNode replaced = simulation.replaceNode(2);
-            replaced.crash();
-            cluster.startNodesAndWait();
-            simulation.runFor(TIMEOUT);
-
-            simulation.network().connectReplacedNode(2, List.of(0, 1));
-            cluster.startProcess(replaced);
+            SimulatedNode replaced = startReplacedMachineBesideItsReplacement(cluster, /* replacementLeads= */ false);
             assertThat(cluster.waitForHalt(replaced)).hasMessageContaining("node 2 was replaced");
 
-            simulation.runFor(TIMEOUT);
+            cluster.simulation().runFor(TIMEOUT);
             assertOrderCount(cluster, 0);
         });
+    }
+
+    @Test
+    void replacedMachineDoesNotDisplaceAReplacementThatLeadsTheController() {
+        try (var _ = SimulationLogFilter.install()) {
+            SimulatedCluster cluster = startCluster(Long.getLong("scripted.seed", 1));
+            SimulatedNode replaced = startReplacedMachineBesideItsReplacement(cluster, /* replacementLeads= */ true);
+            replaced.setHaltHandler(_ -> {});
+            cluster.simulation().runFor(SimulatedCluster.RECOVERY_TIMEOUT);
+
+            knownBug.expectIntermittentFailure("the replaced machine runs");
+            assertThat(replaced.isRunning()).as("the replaced machine runs").isFalse();
+        }
     }
 
     /** With {@code restartsAllNodes}, no leader exists when the old disk starts. */
@@ -167,13 +171,33 @@ class NodeIdentitySimulationTest {
             seedIds.forEach(seeds::startNode);
             simulation.runFor(TIMEOUT);
 
-            boolean isAcknowledged = seeds.executeAndWait(0, "CREATE TABLE orders (id int PRIMARY KEY)")
-                    .isSuccess();
+            boolean isAcknowledged = seeds.acceptsClients(0)
+                    && seeds.executeAndWait(0, "CREATE TABLE orders (id int PRIMARY KEY)")
+                            .isSuccess();
 
-            knownBug.expectFailure("acknowledged by the former seeds alone");
             assertThat(isAcknowledged)
                     .as("acknowledged by the former seeds alone")
                     .isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void seedsWaitUntilOneHasTheCreationMarkerAndThenDeleteIt(int markedSeedId) throws IOException {
+        Simulation simulation = new Simulation(Long.getLong("scripted.seed", 1));
+        SimulatedCluster cluster = new SimulatedCluster(simulation, 3, SETTINGS);
+        cluster.omitCreationMarker();
+        try (var _ = SimulationLogFilter.install()) {
+            cluster.nodeIds().forEach(cluster::startNode);
+            simulation.runFor(TIMEOUT);
+            assertThat(cluster.nodeIds()).noneMatch(cluster::acceptsClients);
+
+            simulation.node(markedSeedId).disk().open(CreationMarker.FILE_NAME).close();
+            cluster.startNodesAndWait();
+            cluster.executeSql(0, "CREATE TABLE orders (id int PRIMARY KEY)");
+            simulation.runFor(TIMEOUT);
+
+            assertThat(simulation.node(markedSeedId).disk().list("")).doesNotContain(CreationMarker.FILE_NAME);
         }
     }
 
@@ -227,7 +251,7 @@ class NodeIdentitySimulationTest {
     void emptySoleSeedRejoinsItsCluster() {
         Simulation simulation = new Simulation(1);
         SimulatedCluster cluster = new SimulatedCluster(simulation, 3, SETTINGS);
-        useSoleSeed(cluster);
+        cluster.useSoleSeed();
         try (var _ = SimulationLogFilter.install()) {
             cluster.startNodesAndWait();
             cluster.executeSql(0, "CREATE TABLE orders (id int PRIMARY KEY)");
@@ -250,7 +274,7 @@ class NodeIdentitySimulationTest {
     void emptySoleSeedRejoinsAfterItWasDeclaredDead() {
         Simulation simulation = new Simulation(1);
         SimulatedCluster cluster = new SimulatedCluster(simulation, 4, SETTINGS);
-        useSoleSeed(cluster);
+        cluster.useSoleSeed();
         try (var _ = SimulationLogFilter.install()) {
             cluster.startNodesAndWait();
             cluster.executeSql(0, "ALTER SYSTEM SET dead_node_timeout_seconds = 10");
@@ -277,10 +301,30 @@ class NodeIdentitySimulationTest {
         return cluster;
     }
 
+    /** Replaces node 2 at the same address, starts the old machine again, and returns it. */
+    private static SimulatedNode startReplacedMachineBesideItsReplacement(
+            SimulatedCluster cluster, boolean replacementLeads) {
+        cluster.useStableAddresses();
+        Simulation simulation = cluster.simulation();
+        SimulatedNode replaced = simulation.replaceNode(2);
+        replaced.crash();
+        cluster.startNodesAndWait();
+        simulation.runFor(TIMEOUT);
+        while ((cluster.findControllerLeaderId() == 2) != replacementLeads) {
+            simulation.node(cluster.findControllerLeaderId()).crash();
+            simulation.runFor(Duration.ofSeconds(5));
+            cluster.startNodesAndWait();
+            simulation.runFor(TIMEOUT);
+        }
+        simulation.network().connectReplacedNode(2, List.of(0, 1));
+        cluster.startProcess(replaced);
+        return replaced;
+    }
+
     /** Grows the cluster to three nodes with 20 orders, and returns the disk of its first node from before. */
     private static SimulatedNode.StorageImage growOneNodeCluster(SimulatedCluster cluster) {
         Simulation simulation = cluster.simulation();
-        useSoleSeed(cluster);
+        cluster.useSoleSeed();
         cluster.startNodesAndWait();
         cluster.executeSql(0, "CREATE TABLE orders (id int PRIMARY KEY)");
         simulation.node(0).crash();
@@ -290,19 +334,6 @@ class NodeIdentitySimulationTest {
         simulation.runFor(TIMEOUT);
         insertOrders(cluster, 0, 20);
         return oldImage;
-    }
-
-    private static void useSoleSeed(SimulatedCluster cluster) {
-        cluster.useSoleSeed();
-        try {
-            cluster.simulation()
-                    .node(0)
-                    .disk()
-                    .open(ClusterBootstrap.CREATION_MARKER)
-                    .close();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private static void insertOrders(SimulatedCluster cluster, int firstId, int endId) {

@@ -2,9 +2,7 @@ package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.protocol.cluster.Role;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,7 +27,7 @@ class RelayedNodeSimulationTest extends ScriptedSimulationBase {
         runForSeconds(10);
         int leaderId = session.queryInt("SELECT leader_node_id FROM lockstep.shards WHERE shard_id = 0");
         String stateQuery = "SELECT state FROM lockstep.nodes WHERE node_id = " + leaderId;
-        int controllerLeaderId = findControllerLeaderId();
+        int controllerLeaderId = cluster.findControllerLeaderId();
         simulation.network().blockLink(leaderId, controllerLeaderId);
         if (!isOneWay) {
             simulation.network().blockLink(controllerLeaderId, leaderId);
@@ -47,17 +45,5 @@ class RelayedNodeSimulationTest extends ScriptedSimulationBase {
         simulation.network().heal();
         runForSeconds(5);
         assertThat(session.execute(stateQuery)).isEqualTo("up");
-    }
-
-    private int findControllerLeaderId() {
-        List<Integer> recipientIds = new ArrayList<>();
-        simulation.network().setInterceptor((_, destination, message) -> {
-            if (message instanceof FeedMessage.GroupReport) {
-                recipientIds.add(destination.nodeId());
-            }
-            return message;
-        });
-        runForSeconds(1);
-        return recipientIds.getLast();
     }
 }

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.controller.CreationMarker;
+import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.Role;
@@ -45,6 +47,7 @@ public final class SimulatedCluster {
 
     private final Simulation simulation;
     private List<Integer> nodeIds;
+    private boolean isCreationPending = true;
     private boolean hasSoleSeed;
     private boolean hasStableAddresses;
     private final ClusterSettings settings;
@@ -188,6 +191,10 @@ public final class SimulatedCluster {
                 tuning);
         NodeRuntime runtime = machine.start(simulation.random().nextInt(1, 5));
         try {
+            if (nodeId == 0 && isCreationPending) {
+                isCreationPending = false;
+                runtime.disk().open(CreationMarker.FILE_NAME).close();
+            }
             return Node.start(runtime, machine.stateStores(), config);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -250,6 +257,24 @@ public final class SimulatedCluster {
     /** Applies to later starts. */
     void setTuning(TuningConfig value) {
         tuning = value;
+    }
+
+    /** Runs for a second to see where the nodes send their reports. Replaces the network's interceptor. */
+    int findControllerLeaderId() {
+        List<Integer> recipientIds = new ArrayList<>();
+        simulation.network().setInterceptor((_, destination, message) -> {
+            if (message instanceof FeedMessage.GroupReport) {
+                recipientIds.add(destination.nodeId());
+            }
+            return message;
+        });
+        simulation.runFor(Duration.ofSeconds(1));
+        return recipientIds.getLast();
+    }
+
+    /** Starts node 0 without the file that lets it create the cluster. */
+    void omitCreationMarker() {
+        isCreationPending = false;
     }
 
     /** Makes node 0 the only seed and the only initial node. */
