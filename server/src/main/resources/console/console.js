@@ -5,7 +5,7 @@
  * @typedef {{view_name: string, state: string, rows_done: number, rows_total: number, failure: string | null, read_error: string | null}} Build
  * @typedef {{view_name: string, row_count: number, mismatch_count: number, finished_at: number}} Audit
  * @typedef {{nodes?: ClusterNode[], shards?: Shard[], positions?: Position[], builds?: Build[], audits?: Audit[],
- *   error?: string, read_count: number, write_count: number, read_p99_ms: number, write_p99_ms: number}} Status
+ *   error?: string, read_count: number, write_count: number, read_p99_ms?: number, write_p99_ms?: number}} Status
  * @typedef {{name: string, positions: Position[], audit?: Audit, build?: Build, readError?: string | null, failure?: string | null}} View
  * @typedef {"good" | "warning" | "bad"} Severity
  */
@@ -17,10 +17,12 @@ const MAX_SAMPLE_COUNT = 300;
 const MAX_HEALTHY_LAG_MS = 1000;
 const SERIES_COLORS = ["#0072b2", "#d55e00", "#009e73"];
 
-/** @type {{seconds: number, counters: number[], latencies: number[]}[]} */
+/** @type {{seconds: number, counters: number[], latencies: (number | null)[]}[]} */
 const samples = [];
 /** @type {Map<string, uPlot>} */
 const charts = new Map();
+/** @type {ClusterNode[]} */
+let lastNodes = [];
 
 /** @param {string} id */
 function getElement(id) {
@@ -58,6 +60,21 @@ function listViews({ builds = [], positions = [], audits = [] }) {
   }));
 }
 
+/** @param {View} view */
+function isLagging(view) {
+  return view.positions.some((position) => position.lag_ms > MAX_HEALTHY_LAG_MS);
+}
+
+/** @param {View} view @returns {[Severity, string]} */
+function describeState(view) {
+  if (view.readError) return ["bad", `reads fail: ${view.readError}`];
+  if (view.failure) {
+    return isLagging(view) ? ["bad", `not maintained: ${view.failure}`] : ["warning", `failure on ${view.failure}`];
+  }
+  if (isLagging(view)) return ["warning", "lags"];
+  return view.positions.length > 0 ? ["good", "in step"] : ["warning", "not readable yet"];
+}
+
 /** @param {Status} status @param {View[]} views */
 function createHealthLabel({ error, shards = [], nodes = [] }, views) {
   /** @param {(view: View) => unknown} condition */
@@ -76,8 +93,9 @@ function createHealthLabel({ error, shards = [], nodes = [] }, views) {
       "Shards without a leader",
       shards.filter((shard) => shard.leader_node_id === null).map((shard) => shard.shard_id),
     ],
+    ["bad", "Views that are not maintained", findViews((view) => view.failure && isLagging(view))],
     ["warning", "Views with a failed replica", findViews((view) => view.failure)],
-    ["warning", "Views that lag", findViews((view) => view.positions[0]?.lag_ms > MAX_HEALTHY_LAG_MS)],
+    ["warning", "Views that lag", findViews(isLagging)],
     [
       "warning",
       "Views are in step. Nodes that are not up",
@@ -90,12 +108,12 @@ function createHealthLabel({ error, shards = [], nodes = [] }, views) {
     : createLabel("good", "All views are in step");
 }
 
-/** @param {Position} position @param {Shard[]} shards */
-function createShardMark({ shard_id, applied_index, lag_ms }, shards) {
+/** @param {Position} position @param {Shard[]} shards @param {View} view */
+function createShardMark({ shard_id, applied_index, lag_ms }, shards, view) {
   const entriesBehind = Math.max(0, shards[shard_id].commit_index - applied_index);
   // Positions are as old as the last heartbeat, so under load a healthy view appears some entries behind.
   const severity =
-    shards[shard_id].leader_node_id === null
+    shards[shard_id].leader_node_id === null || describeState(view)[0] === "bad"
       ? "bad"
       : entriesBehind > 0 && lag_ms > MAX_HEALTHY_LAG_MS
         ? "warning"
@@ -115,6 +133,21 @@ function describeAudit(audit) {
     : createLabel("bad", `${audit.mismatch_count} differences at ${time}`);
 }
 
+/** @param {View} view @param {Shard[]} shards */
+function createViewCells(view, shards) {
+  const { name, positions, audit, build } = view;
+  return [
+    name,
+    createLabel(...describeState(view)),
+    String(positions[0]?.replica_count ?? 0),
+    positions[0]?.cut.toLocaleString() ?? "",
+    positions.length > 0 ? `${positions[0].lag_ms} ms` : "",
+    createElement("span", {}, ...positions.map((position) => createShardMark(position, shards, view))),
+    describeAudit(audit),
+    build ? createElement("progress", { max: Math.max(1, build.rows_total), value: build.rows_done }) : "complete",
+  ];
+}
+
 /** @param {Status} status */
 function renderStatus(status) {
   const { nodes = [], shards = [] } = status;
@@ -122,22 +155,20 @@ function renderStatus(status) {
   getElement("health").replaceChildren(createHealthLabel(status, views));
   renderTable(
     "views",
-    views.map(({ name, positions, audit, build }) => [
-      name,
-      String(positions[0]?.replica_count ?? 0),
-      positions[0]?.cut.toLocaleString() ?? "",
-      positions.length > 0 ? `${positions[0].lag_ms} ms` : "",
-      createElement("span", {}, ...positions.map((position) => createShardMark(position, shards))),
-      describeAudit(audit),
-      build ? createElement("progress", { max: Math.max(1, build.rows_total), value: build.rows_done }) : "complete",
-    ]),
+    views.map((view) => createViewCells(view, shards)),
   );
+  lastNodes = nodes;
+  renderNodes(nodes, shards);
+}
+
+/** @param {ClusterNode[]} nodes @param {Shard[]} shards */
+function renderNodes(nodes, shards) {
   renderTable(
     "nodes",
     nodes.map((node) => [
       String(node.node_id),
       createLabel(node.state === "up" ? "good" : "bad", node.state),
-      String(shards.filter((shard) => shard.leader_node_id === node.node_id).length),
+      node.state === "unknown" ? "" : String(shards.filter((shard) => shard.leader_node_id === node.node_id).length),
       node.hosted_roles.replaceAll(",", ", "),
       node.zone,
       node.sql_address,
@@ -145,7 +176,7 @@ function renderStatus(status) {
   );
 }
 
-/** @param {string} id @param {string[]} labels @param {number[][]} points the time, then one value for each label */
+/** @param {string} id @param {string[]} labels @param {(number | null)[][]} points the time, then one value for each label */
 function renderChart(id, labels, points) {
   const size = { width: getElement(id).clientWidth, height: 200 };
   const series = labels.map((label, index) => ({ label, stroke: SERIES_COLORS[index], width: 2 }));
@@ -154,7 +185,7 @@ function renderChart(id, labels, points) {
   charts.set(id, chart);
   chart.setSize(size);
   chart.setData([
-    points.map((point) => point[0]),
+    points.map((point) => Number(point[0])),
     ...labels.map((_, index) => points.map((point) => point[index + 1])),
   ]);
 }
@@ -165,7 +196,7 @@ function renderHistory({ shards = [], read_count, write_count, read_p99_ms, writ
   samples.push({
     seconds: Date.now() / 1000,
     counters: [read_count, write_count, commitCount],
-    latencies: [read_p99_ms, write_p99_ms],
+    latencies: [read_p99_ms ?? null, write_p99_ms ?? null],
   });
   samples.splice(0, samples.length - MAX_SAMPLE_COUNT);
   const rates = samples.slice(1).map(({ seconds, counters }, index) => {
@@ -183,9 +214,14 @@ function renderHistory({ shards = [], read_count, write_count, read_p99_ms, writ
   );
 }
 
-/** Also hides the last status, which may no longer be true. @param {string} message */
+/** Of the last status, which may no longer be true, only the list of nodes stays. @param {string} message */
 function showFailure(message) {
-  getElement("dashboard").hidden = true;
+  getElement("dashboard").hidden = lastNodes.length === 0 || !getElement("login").hidden;
+  getElement("activity").hidden = true;
+  renderNodes(
+    lastNodes.map((node) => ({ ...node, state: "unknown" })),
+    [],
+  );
   getElement("health").replaceChildren(createLabel("bad", message));
 }
 
@@ -201,6 +237,7 @@ async function pollStatus(authorization) {
     if (!response.ok) throw new Error(await response.text());
     const status = await response.json();
     getElement("dashboard").hidden = false;
+    getElement("activity").hidden = false;
     renderStatus(status);
     renderHistory(status);
   } catch (error) {

@@ -34,6 +34,8 @@ final class NodeReporter implements StatusReporter {
     private final CatchUpTracker catchUp;
     private LongSupplier unstoredCutCounter = () -> 0;
     private long statusSequence;
+    private long reportedCutNumber = -1;
+    private long cutReportNanos;
 
     /** Takes the node's replication hosts in the order of their shard lanes. */
     NodeReporter(
@@ -144,6 +146,10 @@ final class NodeReporter implements StatusReporter {
     private NodeStatus createStatus(
             long incarnation, long loopDelayNanos, boolean isComplete, Supplier<List<ReplicaProgress>> replicas) {
         long cutNumber = view.latestCut().number();
+        if (cutNumber != reportedCutNumber) {
+            reportedCutNumber = cutNumber;
+            cutReportNanos = loop.nowNanos();
+        }
         return new NodeStatus(
                 endpoint.address().nodeId(),
                 incarnation,
@@ -154,7 +160,8 @@ final class NodeReporter implements StatusReporter {
                 replicas.get(),
                 loopDelayNanos,
                 unstoredCutCounter.getAsLong(),
-                view.isLeaseReleased());
+                view.isLeaseReleased(),
+                (loop.nowNanos() - cutReportNanos) / 1_000_000);
     }
 
     /** Returns the age of the oldest cut that a local replica of an active view has not applied. Thread-safe. */

@@ -12,6 +12,7 @@ import java.util.List;
  * @param loopDelayNanos how long a task has recently waited for the node's event loops, on average
  * @param unstoredCutCount how many cuts up to {@code cutNumber} may have a catalog that this shard node is still storing
  * @param isLeaseReleased whether the process is shutting down, and will never hold or grant a lease again
+ * @param cutAgeMillis the time since the first status with this {@code cutNumber}
  */
 public record NodeStatus(
         int nodeId,
@@ -23,4 +24,5 @@ public record NodeStatus(
         List<ReplicaProgress> replicas,
         long loopDelayNanos,
         long unstoredCutCount,
-        boolean isLeaseReleased) {}
+        boolean isLeaseReleased,
+        long cutAgeMillis) {}

@@ -1,5 +1,6 @@
 package io.lockstep.controller.leader;
 
+import io.lockstep.controller.feed.NodeStatus;
 import io.lockstep.controller.leader.state.NodeTracker;
 import io.lockstep.controller.state.ControllerRecord;
 import io.lockstep.controller.state.ControllerState;
@@ -75,7 +76,11 @@ final class StatusQueries {
 
     private ClusterStatus.Replica describeReplica(int nodeId, ReplicaProgress progress) {
         Cut applied = committed.cuts().findCut(progress.appliedCut());
-        long lagMillis = committed.cuts().computeLagMillis(progress.appliedCut(), nodes.getKnownCut(nodeId, progress));
+        NodeStatus status = nodes.getStatusOf(nodeId, progress);
+        // Without writes no further cut is made, while the replica may still be working on the last one.
+        long lagMillis = progress.appliedCut() >= status.cutNumber()
+                ? 0
+                : committed.cuts().computeLagMillis(progress.appliedCut(), status.cutNumber()) + status.cutAgeMillis();
         long[] indexes = applied == null ? new long[0] : applied.indexes();
         return new ClusterStatus.Replica(nodeId, progress, indexes, lagMillis);
     }

@@ -14,7 +14,7 @@ public record ClusterStatus(List<Replica> replicas, List<AuditRecord> audits) im
      * One replica's position.
      *
      * @param appliedIndexes the applied cut's log index by shard; empty if there is no such cut or it has expired
-     * @param lagMillis the time from the first cut that the replica has not applied to its node's latest cut
+     * @param lagMillis the age of the first cut that the replica has not applied, at the time of its node's report
      */
     public record Replica(int nodeId, ReplicaProgress progress, long[] appliedIndexes, long lagMillis) {}
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param failure why the replica cannot continue without a sibling's state. Once all live replicas of a partition
  *     report one, the controller rebuilds the dataflow under a new id. See {@link ReplicaFailures}.
  * @param readCost the rows that a view replica has served since it started, except to audits and other scans at an exact cut
- * @param hasRowErrors whether a view replica stores the error of an expression, with which reads fail
+ * @param hasRowErrors whether a view replica stores the error of an expression, or has met one in a read
  * @param oldestPinnedCut the oldest pinned cut that a view replica can serve, from the activation of its dataflow on, or {@link #NO_PIN}
  */
 public record ReplicaProgress(

@@ -34,6 +34,11 @@ import org.jspecify.annotations.Nullable;
 final class ConsoleStatusHandler implements HttpListener.Handler {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final String BASIC_SCHEME = "Basic ";
+    private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(15);
+
+    /** Below the socket's timeout, so that the connection can still read the nodes afterwards. */
+    private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
+
     private static final Map<String, String> CONTROLLER_QUERIES = ImmutableMap.of(
             "positions",
                     "SELECT view_name, shard_id, min(cut) AS cut, min(applied_index) AS applied_index, max(lag_ms) AS lag_ms,"
@@ -70,7 +75,7 @@ final class ConsoleStatusHandler implements HttpListener.Handler {
         if (!requestPermits.tryAcquire()) {
             return Response.ofText(503, "Too many status requests are running.");
         }
-        try (Connection connection = url.connect(0, Duration.ofSeconds(15))) {
+        try (Connection connection = url.connect(0, SOCKET_TIMEOUT)) {
             return new Response(200, "application/json", JSON.writeValueAsString(collectStatus(connection)));
         } catch (SQLException e) {
             boolean isAuthorizationError = Strings.nullToEmpty(e.getSQLState()).startsWith("28");
@@ -80,36 +85,46 @@ final class ConsoleStatusHandler implements HttpListener.Handler {
         }
     }
 
-    private Map<String, Object> collectStatus(Connection connection) {
+    private Map<String, Object> collectStatus(Connection connection) throws SQLException {
         Map<String, Object> status = new LinkedHashMap<>();
         for (String kind : List.of("read", "write")) {
             String name = "lockstep.gateway." + kind;
             status.put(
                     kind + "_count", metrics.get(name + "s").functionCounter().count());
-            status.put(
-                    kind + "_p99_ms",
-                    metrics.get(name + ".latency")
-                            .timer()
-                            .takeSnapshot()
-                            .percentileValues()[1]
-                            .value(MILLISECONDS));
+            double p99Millis = metrics.get(name + ".latency")
+                    .timer()
+                    .takeSnapshot()
+                    .percentileValues()[1]
+                    .value(MILLISECONDS);
+            // A timer without recent samples reports 0.
+            if (p99Millis > 0) {
+                status.put(kind + "_p99_ms", p99Millis);
+            }
         }
         try {
-            List<Map<String, Object>> nodes = queryRows(connection, "SELECT * FROM lockstep.nodes ORDER BY node_id");
-            status.put("nodes", nodes);
-            status.put("shards", queryRows(connection, "SELECT * FROM lockstep.shards ORDER BY shard_id"));
-            if (nodes.stream().anyMatch(node -> ClusterNode.UNKNOWN_STATE.equals(node.get("state")))) {
-                status.put("error", "this node has no contact with the controller");
-                return status;
-            }
-            for (Map.Entry<String, String> query : CONTROLLER_QUERIES.entrySet()) {
-                status.put(query.getKey(), queryRows(connection, query.getValue()));
-            }
+            addControllerStatus(connection, status);
         } catch (SQLException e) {
-            // Nodes and shards stay readable without the controller, which is when an operator needs them most.
             status.put("error", String.valueOf(e.getMessage()));
         }
+        // These come last, because the controller's queries may have waited for nodes that are down by now. They stay
+        // readable without the controller, which is when an operator needs them most.
+        status.put("nodes", queryRows(connection, "SELECT * FROM lockstep.nodes ORDER BY node_id"));
+        status.put("shards", queryRows(connection, "SELECT * FROM lockstep.shards ORDER BY shard_id"));
         return status;
+    }
+
+    private static void addControllerStatus(Connection connection, Map<String, Object> status) throws SQLException {
+        if (queryRows(connection, "SELECT state FROM lockstep.nodes").stream()
+                .anyMatch(node -> ClusterNode.UNKNOWN_STATE.equals(node.get("state")))) {
+            status.put("error", "this node has no contact with the controller");
+            return;
+        }
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET statement_timeout = " + QUERY_TIMEOUT.toMillis());
+        }
+        for (Map.Entry<String, String> query : CONTROLLER_QUERIES.entrySet()) {
+            status.put(query.getKey(), queryRows(connection, query.getValue()));
+        }
     }
 
     private static List<Map<String, Object>> queryRows(Connection connection, String sql) throws SQLException {

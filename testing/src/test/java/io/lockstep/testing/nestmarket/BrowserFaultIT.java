@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Stopwatch;
-import io.lockstep.testing.KnownBug;
 import io.lockstep.testing.session.SqlSession;
-import java.nio.file.Path;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.WindowType;
+import org.openqa.selenium.interactions.Actions;
 
 /** What the console and the example shop do when a node, a view or a visitor misbehaves. */
 class BrowserFaultIT extends BrowserTestBase {
@@ -21,9 +21,6 @@ class BrowserFaultIT extends BrowserTestBase {
     private static final By HEALTH = By.id("health");
     private static final String DEFINE_SUBMIT = "const form = document.forms[0]; const submitForm = () =>"
             + " fetch(form.action, {method: 'POST', body: new URLSearchParams(new FormData(form))});";
-
-    @RegisterExtension
-    final KnownBug knownBug = new KnownBug();
 
     BrowserFaultIT() {
         super(/* nodeCount= */ 1);
@@ -68,6 +65,111 @@ class BrowserFaultIT extends BrowserTestBase {
     }
 
     @Test
+    void consoleReportsAnErrorOnAJoinedColumn() throws SQLException {
+        cluster.execute(
+                "CREATE MATERIALIZED VIEW packs AS SELECT o.customer_id, o.order_id, o.quantity / (p.version - p.version) AS n"
+                        + " FROM orders o JOIN products p USING (product_id)");
+        try {
+            assertThatThrownBy(() -> cluster.execute("TABLE packs")).hasMessageContaining("division by zero");
+            openConsole();
+
+            waitForText(HEALTH, "packs (an expression fails for some rows)");
+            assertThat(findViewRow("packs").findElements(By.cssSelector(".shard.good")))
+                    .isEmpty();
+        } finally {
+            cluster.execute("DROP MATERIALIZED VIEW packs");
+        }
+    }
+
+    @Test
+    void consoleReportsAViewThatCannotBeMaintained() throws SQLException {
+        cluster.execute("CREATE MATERIALIZED VIEW longest AS SELECT k, max(repeat('x', n)) FROM divisors GROUP BY k");
+        try {
+            cluster.execute("INSERT INTO divisors VALUES (2, 30000000)");
+            openConsole();
+
+            waitForText(HEALTH, "Views that are not maintained: longest");
+            assertThat(findViewRow("longest").getText()).contains("not maintained");
+            assertThat(findViewRow("longest").findElements(By.cssSelector(".shard.good")))
+                    .isEmpty();
+        } finally {
+            cluster.execute("DROP MATERIALIZED VIEW longest");
+        }
+    }
+
+    @Test
+    void consoleDrawsNoLatencyWithoutSamples() throws IOException {
+        cluster.restart();
+        openConsole();
+        waitForText(HEALTH, HEALTHY);
+        new Actions(browser)
+                .moveToElement(browser.findElement(By.cssSelector("#latency .u-over")))
+                .perform();
+
+        waitForText(By.cssSelector("#latency .u-series .u-value"), ":");
+        assertThat(browser.findElements(By.cssSelector("#latency .u-value"))
+                        .getLast()
+                        .getText())
+                .as("the p99 of writes")
+                .doesNotContain("0");
+    }
+
+    @Test
+    void shopOrdersOnceIfTheSecondClickHitsTheNextPage() throws Exception {
+        Process shop = startShop();
+        try {
+            browser.get(shop.inputReader().readLine());
+            int oldCount = countOrders();
+            Actions mouse = new Actions(browser);
+            mouse.moveToElement(browser.findElement(By.tagName("button")))
+                    .click()
+                    .perform();
+            waitForText(By.tagName("h2"), "Your " + (oldCount + 1) + " orders");
+            mouse.click().pause(Duration.ofSeconds(1)).perform();
+
+            assertThat(countOrders()).isEqualTo(oldCount + 1);
+        } finally {
+            shop.destroy();
+        }
+    }
+
+    @Test
+    void shopPlacesTheOrdersOfTwoTabs() throws Exception {
+        Process shop = startShop();
+        try {
+            String url = shop.inputReader().readLine();
+            int oldCount = countOrders();
+            browser.get(url);
+            String firstTab = browser.getWindowHandle();
+            browser.switchTo().newWindow(WindowType.TAB).get(url);
+            browser.executeScript(DEFINE_SUBMIT + "return submitForm().then(() => null)");
+            browser.close();
+            browser.switchTo().window(firstTab);
+            browser.executeScript(DEFINE_SUBMIT + "return submitForm().then(() => null)");
+
+            assertThat(countOrders()).isEqualTo(oldCount + 2);
+        } finally {
+            shop.destroy();
+        }
+    }
+
+    @Test
+    void shopChargesOnlyThePriceThatItShowed() throws Exception {
+        Process shop = startShop();
+        try {
+            browser.get(shop.inputReader().readLine());
+            int oldCount = countOrders();
+            cluster.execute("UPDATE products SET price_cents = price_cents + 100 WHERE product_id = 1");
+            browser.findElement(By.tagName("button")).click();
+
+            waitForText(By.tagName("body"), "The price has changed");
+            assertThat(countOrders()).isEqualTo(oldCount);
+        } finally {
+            shop.destroy();
+        }
+    }
+
+    @Test
     void droppedViewRaisesNoAlarm() throws Exception {
         openConsole();
         waitForText(HEALTH, HEALTHY);
@@ -96,24 +198,22 @@ class BrowserFaultIT extends BrowserTestBase {
     }
 
     @Test
-    void shopOrdersOnceIfAFormIsSubmittedTwice(@TempDir Path directory) throws Exception {
-        Process shop = startShop(directory);
-        try (SqlSession session = new SqlSession(cluster.connect(0))) {
+    void shopOrdersOnceIfAFormIsSubmittedTwice() throws Exception {
+        Process shop = startShop();
+        try {
             browser.get(shop.inputReader().readLine());
-            String countOrders = "SELECT count(*) FROM orders WHERE customer_id = 1";
-            int oldCount = Integer.parseInt(session.query(countOrders));
+            int oldCount = countOrders();
             browser.executeScript(DEFINE_SUBMIT + "return submitForm().then(submitForm).then(() => null)");
-            int addedCount = Integer.parseInt(session.query(countOrders)) - oldCount;
 
-            assertThat(addedCount).isEqualTo(1);
+            assertThat(countOrders()).isEqualTo(oldCount + 1);
         } finally {
             shop.destroy();
         }
     }
 
     @Test
-    void shopSurvivesTheLossOfItsNodeDuringAPurchase(@TempDir Path directory) throws Exception {
-        Process shop = startShop(directory);
+    void shopSurvivesTheLossOfItsNodeDuringAPurchase() throws Exception {
+        Process shop = startShop();
         try (SqlSession blocker = new SqlSession(cluster.connect(0))) {
             browser.get(shop.inputReader().readLine());
             blocker.execute("BEGIN", "SELECT 1 FROM customers WHERE customer_id = 1 FOR UPDATE");
@@ -129,9 +229,12 @@ class BrowserFaultIT extends BrowserTestBase {
         }
     }
 
-    private void openConsole() {
-        browser.get(httpUrl);
-        signIn(cluster.getPassword());
+    /** Returns a copy of the row, which the console replaces on each poll. */
+    private WebElement findViewRow(String viewName) {
+        return (WebElement) browser.executeScript(
+                "const row = [...document.querySelectorAll('#views tr')].find(tr => tr.cells[0].textContent === arguments[0]);"
+                        + " return document.body.appendChild(row.cloneNode(true));",
+                viewName);
     }
 
     /** Returns the console's summary once it reports a problem, or after {@code timeout}. */

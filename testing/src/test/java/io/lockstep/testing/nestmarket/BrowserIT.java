@@ -9,13 +9,11 @@ import io.lockstep.testing.process.Commands;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
@@ -48,8 +46,8 @@ class BrowserIT extends BrowserTestBase {
     }
 
     @Test
-    void shopShowsEachPurchaseOnTheNextPage(@TempDir Path directory) throws IOException {
-        Process shop = startShop(directory);
+    void shopShowsEachPurchaseOnTheNextPage() throws IOException {
+        Process shop = startShop();
         try {
             browser.get(shop.inputReader().readLine());
             int orderCount = Integer.parseInt(
@@ -57,10 +55,48 @@ class BrowserIT extends BrowserTestBase {
             for (int purchase = 1; purchase <= 5; purchase++) {
                 browser.findElement(By.tagName("button")).click();
                 waitForText(By.tagName("h2"), "Your " + (orderCount + purchase) + " orders");
+                browser.findElement(By.linkText("Back to the shop")).click();
             }
             assertThat(browser.manage().getCookieNamed("token").getValue()).isNotEmpty();
         } finally {
             shop.destroy();
+        }
+    }
+
+    @Test
+    void shopSellsWhileItsFirstNodeIsDown() throws Exception {
+        Process shop = startShop();
+        try {
+            browser.get(shop.inputReader().readLine());
+            int oldCount = countOrders();
+            cluster.killNode(0);
+            browser.findElement(By.tagName("button")).click();
+
+            waitForText(By.tagName("h2"), "Your " + (oldCount + 1) + " orders");
+        } finally {
+            shop.destroy();
+            cluster.startStoppedNodes();
+        }
+    }
+
+    @Test
+    void consoleKeepsTheNodesButShowsNoneAsUpWithoutAMajority() throws Exception {
+        openConsole();
+        waitForText(By.id("health"), "All views are in step");
+        try {
+            cluster.sendSignal(1, "KILL");
+            cluster.sendSignal(2, "KILL");
+            waitForText(By.id("nodes"), "unknown");
+
+            // This spans the answer to a request that began before the kills, and the refused login of the next one.
+            for (int sample = 0; sample < 50; sample++) {
+                assertThat(browser.findElement(By.id("nodes")).getText().lines())
+                        .hasSize(3)
+                        .allMatch(row -> row.contains("unknown"));
+                Thread.sleep(500);
+            }
+        } finally {
+            cluster.startStoppedNodes();
         }
     }
 

@@ -2,13 +2,14 @@ package io.lockstep.testing.nestmarket;
 
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.TestCluster;
+import io.lockstep.testing.session.SqlSession;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.TestInstance;
@@ -61,6 +62,11 @@ abstract class BrowserTestBase {
                 new ChromeDriverService.Builder().usingDriverExecutable(driver).build(), options);
     }
 
+    void openConsole() {
+        browser.get(httpUrl);
+        signIn(cluster.getPassword());
+    }
+
     void signIn(String password) {
         browser.findElement(By.name("password")).clear();
         browser.findElement(By.name("password")).sendKeys(password + "\n");
@@ -71,16 +77,19 @@ abstract class BrowserTestBase {
                 .until(ExpectedConditions.textToBePresentInElementLocated(locator, text));
     }
 
-    /** The first line that the process prints is its URL. */
-    Process startShop(Path directory) throws IOException {
-        for (String name : List.of("package.json", "package-lock.json", "shop.mjs")) {
-            Files.copy(Commands.PROJECT_ROOT.resolve("examples/web-shop").resolve(name), directory.resolve(name));
+    /** Counts the orders of the shop's customer. */
+    int countOrders() throws SQLException {
+        try (SqlSession session = new SqlSession(cluster.connect(nodeCount - 1))) {
+            return Integer.parseInt(session.query("SELECT count(*) FROM orders WHERE customer_id = 1"));
         }
-        Commands.run("npm", "ci", "--ignore-scripts", "--no-audit", "--prefix", directory.toString())
-                .requireSuccess();
-        ProcessBuilder builder =
-                new ProcessBuilder("node", directory.resolve("shop.mjs").toString()).redirectErrorStream(true);
-        builder.environment().putAll(Map.of("DATABASE_URL", cluster.getUrl(0), "PORT", "0"));
+    }
+
+    /** The first line that the process prints is its URL. */
+    Process startShop() throws IOException {
+        Path script = Commands.PROJECT_ROOT.resolve("examples/web-shop/shop.mjs");
+        ProcessBuilder builder = new ProcessBuilder("node", script.toString()).redirectErrorStream(true);
+        String url = cluster.getUrl(IntStream.range(0, nodeCount).toArray());
+        builder.environment().putAll(Map.of("DATABASE_URL", url, "PORT", "0"));
         return builder.start();
     }
 }

@@ -89,6 +89,63 @@ class HealthReportSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void errorOnAJoinedColumnIsReportedUntilItsRowIsCorrected() {
+        ScriptedSession session = startCluster();
+        session.execute(
+                "CREATE TABLE products (id int PRIMARY KEY, pack int NOT NULL)",
+                "CREATE TABLE orders (id int PRIMARY KEY, product_id int NOT NULL REFERENCES products, quantity int)",
+                "INSERT INTO products VALUES (1, 2)",
+                "INSERT INTO orders VALUES (1, 1, 6)",
+                "CREATE MATERIALIZED VIEW packs AS SELECT o.id, o.quantity / p.pack AS pack_count"
+                        + " FROM orders o JOIN products p ON p.id = o.product_id");
+        assertThat(session.query("SELECT pack_count / (id - 1) FROM packs WHERE id = 1"))
+                .isEqualTo("ERROR 22012");
+        runForSeconds(1);
+        assertThat(session.execute(READ_ERRORS))
+                .as("after the client's own error")
+                .isEqualTo("null");
+
+        session.execute("UPDATE products SET pack = 0 WHERE id = 1");
+        assertThat(session.query("SELECT * FROM packs WHERE id = 1")).isEqualTo("ERROR 22012");
+        runForSeconds(1);
+        assertThat(session.execute(READ_ERRORS)).isEqualTo("an expression fails for some rows");
+        runForSeconds(30);
+        assertThat(session.execute(READ_ERRORS)).isEqualTo("an expression fails for some rows");
+
+        session.execute("UPDATE products SET pack = 3 WHERE id = 1");
+        runForSeconds(20);
+        assertThat(session.execute(READ_ERRORS)).isEqualTo("null");
+    }
+
+    @Test
+    void lagGrowsWhileAViewWaitsForTheLastCut() {
+        startCluster(
+                4,
+                new ClusterSettings(2, 3, 1, 1, 1, 1, 300),
+                id -> id < 3 ? List.of(Role.CONTROLLER, Role.SHARD, Role.PROJECTOR) : List.of(Role.VIEW, Role.GATEWAY));
+        ScriptedSession session = openSession(3);
+        String lagQuery = "SELECT max(lag_ms) FROM lockstep.view_positions";
+        session.execute(
+                "CREATE TABLE items (id int PRIMARY KEY)", "CREATE MATERIALIZED VIEW copies AS SELECT id FROM items");
+        runForSeconds(3);
+        assertThat(session.queryInt(lagQuery)).isZero();
+
+        simulation
+                .network()
+                .setInterceptor((_, destination, message) -> destination.nodeId() == 3
+                                && message.getClass().getPackageName().contains(".stream")
+                        ? null
+                        : message);
+        session.execute("INSERT INTO items VALUES (1)");
+        runForSeconds(3);
+        assertThat(session.queryInt(lagQuery)).isBetween(2000, 3100);
+
+        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
+        runForSeconds(5);
+        assertThat(session.queryInt(lagQuery)).isZero();
+    }
+
+    @Test
     void auditIsNotCurrentForAnotherViewOfTheSameName() {
         ScriptedSession session = startCluster();
         session.execute(

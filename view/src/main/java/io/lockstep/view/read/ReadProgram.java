@@ -94,6 +94,9 @@ final class ReadProgram {
     /** Whether the cost of a row can be out of proportion to its size, so that the read needs a {@link WorkMeter}. */
     final boolean isMetered;
 
+    /** Whether the client's part of the read cannot fail, so that the error of an expression is the view's own. */
+    final boolean hasInfallibleShape;
+
     /** The most result columns that one stored field fills. */
     final int maxFieldCopies;
     /** The heap that a read needs for each byte of a stored row: the row itself, its encoded message and the page. */
@@ -119,6 +122,8 @@ final class ReadProgram {
     ReadProgram(IndexLayout layout, ReadShape shape) {
         this.layout = layout;
         encoding = shape.encoding();
+        hasInfallibleShape =
+                !Expressions.canFail(shape.filter()) && shape.outputs().stream().noneMatch(Expressions::canFail);
         columnCount = shape.outputs().size();
         sourceCount = layout.lookups().size() + 1;
         combinedWidth = layout.getLookupOffset(layout.lookups().size());

@@ -11,6 +11,7 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.sql.SqlException;
 import io.lockstep.view.memory.EpochReclaimer;
 import io.lockstep.view.memory.ViewHeap;
 import io.micrometer.core.instrument.Counter;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves reads of this node's replicas on every event loop, for local callers and for other nodes. */
 public final class ReadService implements LocalViews {
+    private static final String DATA_EXCEPTION_CLASS = "22";
+
     final ClusterView cluster;
     final ReadableReplicas replicas;
     final EpochReclaimer reclaimer;
@@ -65,7 +68,13 @@ public final class ReadService implements LocalViews {
     /** Calls {@link GuardedReader#read}, and offers the evicted blocks that it loaded to the cache, unless it is part of a scan. */
     @Nullable
     Page readPage(GuardedReader reader, ShapeReader.ReadableCut readable, ReadRequest request, ByteWriter output) {
-        Page page = reader.read(readable.program(), readable.tables(), request, readable.cut(), output);
+        Page page;
+        try {
+            page = reader.read(readable.program(), readable.tables(), request, readable.cut(), output);
+        } catch (SqlException failure) {
+            recordFailure(readable, failure);
+            throw failure;
+        }
         if (page == null) {
             return null;
         }
@@ -79,6 +88,15 @@ public final class ReadService implements LocalViews {
             }
         }
         return page;
+    }
+
+    /** Stored errors are left out, because the replica knows exactly when they end. */
+    private static void recordFailure(ShapeReader.ReadableCut readable, SqlException failure) {
+        if (failure.error().sqlState().startsWith(DATA_EXCEPTION_CLASS)
+                && readable.program().hasInfallibleShape
+                && !readable.tables().mayHaveErrors()) {
+            readable.tables().getReadFailures().recordFailure(readable.cut());
+        }
     }
 
     private ReadServer getServer(int lane) {

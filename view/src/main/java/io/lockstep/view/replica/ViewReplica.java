@@ -194,9 +194,13 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                 0,
                 failure,
                 running == null ? 0 : running.getTables().getReadCost(),
-                running != null && running.getTables().storesErrors(),
+                running != null && hasRowErrors(running.getTables()),
                 running == null ? ReplicaProgress.NO_PIN : findOldestPinnedCut(running.getTables()),
                 running == null ? FanOutProgress.NONE : running.getFanOutProgress());
+    }
+
+    private boolean hasRowErrors(IndexTables tables) {
+        return tables.getReadFailures().isFailing(context.loop().nowNanos()) || tables.storesErrors();
     }
 
     private long findOldestPinnedCut(IndexTables tables) {

@@ -51,6 +51,7 @@ public final class IndexTables {
     private final BlockSource blockSource;
     private final WriteQuota quota;
     private final LongAdder readCost = new LongAdder();
+    private final ReadFailureTracker readFailures = new ReadFailureTracker();
     private final List<Runnable> publicationListeners = new CopyOnWriteArrayList<>();
     private volatile long publishedCut = -1;
     private volatile Retention retention;
@@ -170,6 +171,10 @@ public final class IndexTables {
         return readCost.sum();
     }
 
+    public ReadFailureTracker getReadFailures() {
+        return readFailures;
+    }
+
     // Only the writer calls the methods below.
 
     /** Returns the evicted blocks that the writer needs. The caller loads them and clears the set. */
@@ -181,6 +186,7 @@ public final class IndexTables {
     public void addFrame(Frame frame) {
         ChangeReader change = new ChangeReader(frame.payload());
         while (change.next()) {
+            readFailures.recordChange(frame.cut());
             boolean hasValue = change.channel() < ChangeFormat.FIRST_LOOKUP_CHANNEL || change.weight() > 0;
             boolean isWide = hasValue && change.valueLength() > OverflowTable.MAX_INLINE_ROW_BYTES;
             queueChange(isWide ? shortenValue(change, frame.cut()) : change, frame.cut());

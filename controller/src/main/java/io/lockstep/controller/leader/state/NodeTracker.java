@@ -90,9 +90,12 @@ public final class NodeTracker {
 
     /** Returns the latest cut that {@code nodeId} knew when it reported {@code progress}. */
     public long getKnownCut(int nodeId, ReplicaProgress progress) {
-        return requireNonNull(getObservation(nodeId).findStatusOf(new ReplicaKey(progress)))
-                .status
-                .cutNumber();
+        return getStatusOf(nodeId, progress).cutNumber();
+    }
+
+    /** Returns the status in which {@code nodeId} reported {@code progress}. */
+    public NodeStatus getStatusOf(int nodeId, ReplicaProgress progress) {
+        return requireNonNull(getObservation(nodeId).findStatusOf(new ReplicaKey(progress))).status;
     }
 
     /** Returns the newest progress of each replica on {@code nodeId}. */
