@@ -35,6 +35,8 @@
     <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED</argLine>
     <!-- Messages and rows are records over arrays, which are never compared or mutated. -->
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -XepExcludedPaths:.*/generated-test-sources/.*</errorprone.options>
+    <!-- Skips the unit tests of every module but "testing", which needs the others in its reactor. -->
+    <skipModuleTests>false</skipModuleTests>
     <jmh.version>1.37</jmh.version>
   </properties>
 
@@ -231,6 +233,9 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
+          <configuration>
+            <skipExec>${skipModuleTests}</skipExec>
+          </configuration>
         </plugin>
       </plugins>
     </pluginManagement>
@@ -255,6 +260,8 @@
     <profile>
       <id>lint</id>
       <build>
+        <!-- Apart from the other classes, so that tests can run meanwhile and no class counts as linted without it. -->
+        <directory>${project.basedir}/target/lint</directory>
         <plugins>
           <plugin>
             <groupId>com.diffplug.spotless</groupId>

@@ -79,12 +79,18 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <skipExec>false</skipExec>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <!-- Failsafe does not read the skipTests property by itself. -->
           <skipTests>${skipTests}</skipTests>
-          <!-- Each fork runs a cluster of its own. -->
-          <forkCount>0.25C</forkCount>
+          <!-- The simulations may be running in this module at the same time. -->
+          <tempDir>failsafe</tempDir>
           <systemPropertyVariables>
             <lockstep.root>${project.basedir}/..</lockstep.root>
           </systemPropertyVariables>

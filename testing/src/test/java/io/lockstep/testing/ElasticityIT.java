@@ -25,7 +25,7 @@ class ElasticityIT {
 
     private final AtomicLong checkedWriteCount = new AtomicLong();
     private final FutureTask<Long> traffic = new FutureTask<>(this::runCheckedTraffic);
-    private final TestCluster cluster = TestCluster.start("--shards", "16");
+    private final TestCluster cluster = TestCluster.startFullSpeed("--shards", "16");
     private volatile boolean stopping;
 
     ElasticityIT() throws IOException {}

@@ -1,11 +1,14 @@
 package io.lockstep.cli.cluster;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.lockstep.cli.node.ByteSizeConverter;
 import io.lockstep.cli.node.ClusterShapeOptions;
 import io.lockstep.cli.node.DataLossOption;
 import io.lockstep.cli.node.TuningOption;
+import io.lockstep.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,6 +63,13 @@ public final class ClusterCommand {
         Long nodeMemoryBytes;
 
         @Option(
+                names = "--node-threads",
+                paramLabel = "N",
+                description = "Event loops of each node. Default: a share of the machine's cores, at most 8.")
+        @Nullable
+        Integer nodeLoopCount;
+
+        @Option(
                 names = "--pin-cpus",
                 paramLabel = "CPU,...",
                 description = "Divide these CPUs among the nodes, and bind one event loop to each.")
@@ -79,6 +89,14 @@ public final class ClusterCommand {
         public Integer call() throws IOException, InterruptedException {
             // Validates the ranges before anything is written.
             var _ = shape.toSettings();
+            if (nodeLoopCount != null) {
+                checkArgument(
+                        nodeLoopCount >= 1 && nodeLoopCount <= NodeRuntime.LANE_COUNT,
+                        "--node-threads must be between 1 and %s, not %s",
+                        NodeRuntime.LANE_COUNT,
+                        nodeLoopCount);
+                checkArgument(pinnedCpus == null, "--pin-cpus sets the thread count, so omit --node-threads");
+            }
             Map<String, String> options = new TreeMap<>();
             for (OptionSpec option : command.commandLine().getParseResult().matchedOptions()) {
                 options.put(

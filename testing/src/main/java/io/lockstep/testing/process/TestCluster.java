@@ -8,7 +8,11 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.lockstep.cli.cluster.LocalCluster;
+import io.lockstep.cli.cluster.LocalNode;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -17,6 +21,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,15 +30,31 @@ import java.util.stream.IntStream;
 
 /** A cluster of real processes in a temporary directory, driven through {@code bin/lockstep} as a user would. */
 public final class TestCluster implements AutoCloseable {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
     private final Path directory = Files.createTempDirectory("lockstep-test");
     private final PortRange ports = PortRange.reserve();
     private final Thread shutdownHook = new Thread(this::stop);
+    private final String javaOptions;
 
-    private TestCluster() throws IOException {}
+    private TestCluster(String javaOptions) throws IOException {
+        this.javaOptions = javaOptions;
+    }
 
-    /** Starts a cluster with {@code options} of {@code cluster start}. Nodes get 1500m unless the options say more. */
+    /**
+     * Starts a cluster with {@code options} of {@code cluster start}, for a test of behaviour. Its nodes have two event loops and
+     * no optimizing compiler, which takes half the CPU time of so short a process. They get 1500m unless the options say more.
+     */
     public static TestCluster start(String... options) throws IOException {
-        TestCluster cluster = new TestCluster();
+        return start(new TestCluster("-XX:TieredStopAtLevel=1"), ObjectArrays.concat(options, "--node-threads=2"));
+    }
+
+    /** Like {@link #start}, with the event loops and the compiler of a user's nodes: for tests of load, limits and races. */
+    public static TestCluster startFullSpeed(String... options) throws IOException {
+        return start(new TestCluster(""), options);
+    }
+
+    private static TestCluster start(TestCluster cluster, String[] options) {
         List<String> arguments = new ArrayList<>(List.of(options));
         Collections.addAll(arguments, "--port", Integer.toString(cluster.getSqlPort(0)));
         if (!arguments.contains("--node-memory")) {
@@ -99,15 +120,20 @@ public final class TestCluster implements AutoCloseable {
     public void killNode(int nodeId) throws IOException {
         sendSignal(nodeId, "KILL");
         waitForState(nodeId, "down");
+        // A dying process loses its command line, and so counts as down, before its sockets close.
+        try {
+            LocalCluster.open(directory).nodes().get(nodeId).awaitExit();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while node " + nodeId + " exits");
+        }
     }
 
     /** Starts the nodes that are down, and waits until all nodes are up. */
     public void startStoppedNodes() throws IOException {
         runClusterCommand("start");
-        for (JsonNode node : getStatus()) {
-            if (!node.get("state").asText().equals("up")) {
-                waitForState(node.get("id").asInt(), "up");
-            }
+        for (LocalNode node : LocalCluster.open(directory).nodes()) {
+            waitForState(node.id(), "up");
         }
     }
 
@@ -157,18 +183,24 @@ public final class TestCluster implements AutoCloseable {
     }
 
     private void waitForState(int nodeId, String state) throws IOException {
+        LocalNode node = LocalCluster.open(directory).nodes().get(nodeId);
         Stopwatch stopwatch = Stopwatch.createStarted();
-        while (!getStatus().get(nodeId).get("state").asText().equals(state)) {
+        while (!node.getStatus().state().equals(state)) {
             checkState(stopwatch.elapsed().toMinutes() < 5, "node %s in %s is not %s", nodeId, directory, state);
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         }
     }
 
     private String runClusterCommand(String subcommand, String... options) {
-        return Commands.runLockstep(ObjectArrays.concat(
-                        new String[] {"cluster", subcommand, "--data-dir", directory.toString()},
-                        options,
-                        String.class))
-                .requireSuccess();
+        ProcessBuilder builder = new ProcessBuilder(
+                Commands.PROJECT_ROOT.resolve("bin/lockstep").toString(),
+                "cluster",
+                subcommand,
+                "--data-dir",
+                directory.toString());
+        Collections.addAll(builder.command(), options);
+        builder.environment().merge("LOCKSTEP_JAVA_OPTIONS", javaOptions, (given, own) -> own + " " + given);
+        return Commands.run(builder).requireSuccess();
     }
 
     private String formatHosts(int... nodeIds) {

@@ -47,7 +47,7 @@ class DdlHistoryIT {
         CheckCounts checks = new CheckCounts();
         DdlWorkload workload = new DdlWorkload(checks, random);
         try (ExecutorService executor = Executors.newCachedThreadPool();
-                TestCluster cluster = TestCluster.start("--nodes=" + NODE_COUNT)) {
+                TestCluster cluster = TestCluster.startFullSpeed("--nodes=" + NODE_COUNT)) {
             cluster.execute(workload.listSchemaStatements().toArray(String[]::new));
             List<Future<?>> clients = new ArrayList<>();
             workload.listSessions().forEach(session -> clients.add(executor.submit(() -> runClient(cluster, session))));

@@ -31,7 +31,7 @@ class FaultIT {
     @Test
     void keepsEveryPromiseUnderFaults() throws Exception {
         Path historyPath = Commands.PROJECT_ROOT.resolve("testing/target/fault-history-" + SEED + ".jsonl");
-        try (TestCluster cluster = TestCluster.start(
+        try (TestCluster cluster = TestCluster.startFullSpeed(
                 "--nodes=" + CLUSTER_SIZE,
                 "--dead-node-timeout-seconds=" + FaultInjector.DEAD_NODE_TIMEOUT.toSeconds())) {
             String url = cluster.getUrl(IntStream.range(0, CLUSTER_SIZE).toArray());

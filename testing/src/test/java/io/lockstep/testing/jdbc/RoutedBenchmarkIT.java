@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class RoutedBenchmarkIT {
     @Test
     void checksRoutedAndHotReadsOfPartitionedViews() throws Exception {
-        try (TestCluster cluster = TestCluster.start("--view-partitions", "3", "--view-replicas", "2")) {
+        try (TestCluster cluster = TestCluster.startFullSpeed("--view-partitions", "3", "--view-replicas", "2")) {
             String url = "--url=" + cluster.getUrl(0);
             Commands.runLockstep("bench", "load", url, "--customers=400", "--best-seller-orders=1000")
                     .requireSuccess();

@@ -31,7 +31,7 @@ class IdleCursorsIT {
 
     @Test
     void sessionReadsItsWriteBesideIdleCursors() throws Exception {
-        try (TestCluster cluster = TestCluster.start("--nodes", "1");
+        try (TestCluster cluster = TestCluster.startFullSpeed("--nodes", "1");
                 SqlSession writer = new SqlSession(cluster.connect(0))) {
             writer.execute(
                     "CREATE TABLE events (id serial PRIMARY KEY)", "CREATE TABLE notes (id int PRIMARY KEY)", "BEGIN");

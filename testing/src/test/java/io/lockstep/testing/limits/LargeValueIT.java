@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableMap;
-import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,36 +15,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Large values and transactions in every position of a view. */
-class LargeValueIT {
+class LargeValueIT extends LargeDataTestBase {
     private static final int MAX_VALUE_BYTES = (16 << 20) - 64;
-    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(10);
-
-    private static SmallCluster cluster;
-
-    @BeforeAll
-    static void startCluster() throws Exception {
-        cluster = SmallCluster.start();
-    }
-
-    @AfterAll
-    static void stopCluster() throws Exception {
-        cluster.close();
-    }
-
-    @BeforeEach
-    void createTables() throws Exception {
-        cluster.nodes()
-                .execute(
-                        "DROP TABLE IF EXISTS documents, links CASCADE",
-                        "CREATE TABLE documents (k int, id int, body text, PRIMARY KEY (k, id))",
-                        "CREATE TABLE links (id int PRIMARY KEY, k int)");
-    }
 
     @Test
     void valuesFromConcurrentClientsPassThroughEveryOperator() throws Exception {
@@ -145,50 +117,7 @@ class LargeValueIT {
         cluster.finishPhase("a refused value");
     }
 
-    @Test
-    void shardKeyJoinKeyAndGroupHoldMillionsOfRows() throws Exception {
-        int batchRowCount = SmallCluster.chooseSize(50_000, 250_000);
-        int rowCount = SmallCluster.chooseSize(batchRowCount, 10_000_000);
-        cluster.nodes()
-                .execute(
-                        "INSERT INTO links VALUES (1, 1)",
-                        "CREATE MATERIALIZED VIEW large_key AS SELECT d.k, count(*), sum(l.k), max(d.id) FROM documents d JOIN links l ON l.id = d.k GROUP BY d.k");
-        for (int id = 0; id < rowCount; id += batchRowCount) {
-            executeWithRetry(
-                    0,
-                    "INSERT INTO documents SELECT 1, i FROM generate_series(%d, %d) i"
-                            .formatted(id + 1, id + batchRowCount));
-        }
-        executeWithRetry(0, "UPDATE links SET k = 2 WHERE id = 1");
-
-        cluster.runLifecycle(
-                () -> assertThat(cluster.query(0, "SELECT * FROM large_key WHERE k = 1"))
-                        .isEqualTo("1,%d,%d,%d", rowCount, 2 * rowCount, rowCount),
-                "large_key");
-    }
-
-    @Test
-    void viewRecoversOnceAnExplodingJoinIsCorrected() throws Exception {
-        cluster.nodes()
-                .execute(
-                        "INSERT INTO documents SELECT 1, i, i::text FROM generate_series(1, 100000) i",
-                        "CREATE MATERIALIZED VIEW pairs AS SELECT a.k, count(*), sum(a.id - b.id) FROM documents a JOIN documents b USING (body) GROUP BY a.k",
-                        "UPDATE documents SET body = 'equal' WHERE k = 1");
-        Thread.sleep(Duration.ofSeconds(SmallCluster.chooseSize(1, 10)));
-        cluster.finishPhase("a join of 10 billion rows");
-        cluster.killAndRestartNodes();
-        cluster.nodes()
-                .execute(
-                        "UPDATE documents SET body = (id / 100000 + id)::text WHERE k = 1",
-                        "INSERT INTO documents VALUES (1, 0, '1')");
-
-        cluster.runLifecycle(
-                () -> assertThat(cluster.query(0, "SELECT * FROM pairs WHERE k = 1"))
-                        .isEqualTo("1,100003,0"),
-                "pairs");
-    }
-
-    private static String queryOrGetSqlState(String sql) {
+    private String queryOrGetSqlState(String sql) {
         try {
             return cluster.query(0, sql);
         } catch (SQLException e) {
@@ -197,7 +126,7 @@ class LargeValueIT {
     }
 
     /** Derives the expected contents from the table's short columns, so that no query sorts or joins the values. */
-    private static void assertViewsEqualQueries(Map<String, String> views) throws SQLException {
+    private void assertViewsEqualQueries(Map<String, String> views) throws SQLException {
         String summary = "SELECT count(*), sum(id), min(right(body, 4)), max(right(body, 4)) FROM ";
         String shortened =
                 "(SELECT k, id, left(body, 1) || lpad(length(body)::text, 8) || right(body, 4) AS body FROM documents)";
@@ -209,7 +138,7 @@ class LargeValueIT {
         }
     }
 
-    private static void insertConcurrently(int firstId, int rowCount, int valueBytes) throws Exception {
+    private void insertConcurrently(int firstId, int rowCount, int valueBytes) throws Exception {
         runConcurrently(
                 rowCount,
                 index ->
@@ -217,31 +146,13 @@ class LargeValueIT {
                                 .formatted(firstId + index, valueBytes));
     }
 
-    private static void runConcurrently(int statementCount, IntFunction<String> statements) throws Exception {
+    private void runConcurrently(int statementCount, IntFunction<String> statements) throws Exception {
         try (ExecutorService clients = Executors.newFixedThreadPool(8)) {
             List<Callable<Boolean>> tasks = IntStream.range(0, statementCount)
                     .<Callable<Boolean>>mapToObj(index -> () -> executeWithRetry(index % 3, statements.apply(index)))
                     .toList();
             for (Future<Boolean> result : clients.invokeAll(tasks)) {
                 result.get();
-            }
-        }
-    }
-
-    /** Repeats a statement that was refused with nothing written. */
-    private static boolean executeWithRetry(int nodeId, String sql) throws SQLException, InterruptedException {
-        Stopwatch stopwatch = Stopwatch.createStarted();
-        while (true) {
-            try (Connection connection = cluster.nodes().connect(nodeId);
-                    Statement statement = connection.createStatement()) {
-                return statement.execute(sql);
-            } catch (SQLException e) {
-                if (!List.of("53000", "53200").contains(e.getSQLState())
-                        || stopwatch.elapsed().compareTo(RECOVERY_TIMEOUT) > 0) {
-                    throw e;
-                }
-
-                Thread.sleep(200);
             }
         }
     }

@@ -40,7 +40,7 @@ final class SmallCluster implements AutoCloseable {
     }
 
     static SmallCluster start() throws IOException, SQLException {
-        return new SmallCluster(TestCluster.start("--node-memory", "1g"));
+        return new SmallCluster(TestCluster.startFullSpeed("--node-memory", "1g"));
     }
 
     static int chooseSize(int smallSize, int fullSize) {

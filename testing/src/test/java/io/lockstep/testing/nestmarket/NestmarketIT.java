@@ -25,7 +25,7 @@ class NestmarketIT {
     @ParameterizedTest
     @ValueSource(strings = {"--nodes 3", "--nodes 5 --view-partitions 4 --view-replicas 2 --projector-partitions 2"})
     void viewsEqualPostgresAfterTrafficAndRestart(String options) throws Exception {
-        try (TestCluster cluster = TestCluster.start(options.split(" ", -1));
+        try (TestCluster cluster = TestCluster.startFullSpeed(options.split(" ", -1));
                 TestPostgres postgres = TestPostgres.start()) {
             String url = cluster.getUrl(0);
             Commands.runLockstep(

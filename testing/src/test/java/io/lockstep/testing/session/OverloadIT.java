@@ -17,7 +17,7 @@ class OverloadIT {
 
     @Test
     void excessStatementsAreRefusedAndWriteNothing() throws Exception {
-        try (TestCluster cluster = TestCluster.start("--nodes", "1", "--shards", "4", "--pin-cpus", "0");
+        try (TestCluster cluster = TestCluster.startFullSpeed("--nodes", "1", "--shards", "4", "--pin-cpus", "0");
                 SqlSession session = new SqlSession(cluster.connect(0));
                 Closer closer = Closer.create()) {
             session.execute(

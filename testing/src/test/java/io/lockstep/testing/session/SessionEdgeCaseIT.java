@@ -41,7 +41,7 @@ class SessionEdgeCaseIT {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = TestCluster.start("--node-memory", "1g", "--shards", "8");
+        cluster = TestCluster.startFullSpeed("--node-memory", "1g", "--shards", "8");
     }
 
     @Test

@@ -23,7 +23,7 @@ class SessionMemoryIT {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = TestCluster.start("--nodes", "1", "--node-memory", "1g");
+        cluster = TestCluster.startFullSpeed("--nodes", "1", "--node-memory", "1g");
     }
 
     @Test
