@@ -40,6 +40,7 @@ final class FeatureScenario {
     private final SimulatedCluster cluster;
     private final FaultSchedule faults;
     private final WorkloadContext context;
+    private final List<Function<WorkloadContext, Workload>> workloadFactories;
 
     /** With {@code hasSmallMemory}, the nodes hold every row but may refuse the largest transactions. */
     FeatureScenario(long seed, boolean hasSmallMemory) {
@@ -49,13 +50,15 @@ final class FeatureScenario {
                 simulation, hasSmallMemory ? sizes.computeRowMemoryBytes() : sizes.computeMinMemoryBytes());
         faults = new FaultSchedule(cluster);
         context = new WorkloadContext(cluster, faults, sizes);
+        // Drawn before a node consumes random numbers, so that a change of the server cannot leave a workload with too few seeds.
+        workloadFactories = drawWorkloadFactories();
     }
 
     ScenarioRunner.Result run() {
         try (context) {
             cluster.startNodesAndWait();
             simulation.runFor(LEADER_BALANCING_DURATION);
-            List<Workload> workloads = drawWorkloads();
+            List<Workload> workloads = createWorkloads();
             context.sizes.listCatalogStatements().forEach(this::executeDdl);
             workloads.forEach(workload -> workload.listSchemaStatements().forEach(this::executeDdl));
             workloads.forEach(Workload::startClients);
@@ -73,11 +76,14 @@ final class FeatureScenario {
     }
 
     /** A subset, because workloads exclude states of others: DDL, for example, prevents the resumption of a feed. */
-    private List<Workload> drawWorkloads() {
+    private List<Function<WorkloadContext, Workload>> drawWorkloadFactories() {
         List<Function<WorkloadContext, Workload>> factories = new ArrayList<>(WORKLOADS);
         Collections.shuffle(factories, simulation.random());
-        List<Workload> workloads = factories.stream()
-                .limit(simulation.random().nextInt(2, 7))
+        return factories.subList(0, simulation.random().nextInt(2, 7));
+    }
+
+    private List<Workload> createWorkloads() {
+        List<Workload> workloads = workloadFactories.stream()
                 .map(factory -> factory.apply(context))
                 .toList();
         LOG.info(
