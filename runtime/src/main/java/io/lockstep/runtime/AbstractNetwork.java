@@ -87,7 +87,7 @@ public abstract class AbstractNetwork implements Network {
         }
     }
 
-    /** Records that another part of a message from {@code nodeId} has arrived, long after the first. */
+    @Override
     public final void recordSlowTransfer(int nodeId) {
         transferProgressNanosByNodeId.put(nodeId, loop(0).nowNanos());
     }

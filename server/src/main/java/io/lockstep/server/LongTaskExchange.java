@@ -3,14 +3,22 @@ package io.lockstep.server;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.work.BusyLoop;
 import io.lockstep.runtime.work.LongTask;
 import io.lockstep.runtime.work.TaskOwner;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Tells a group's other replicas which request is blocking an event loop, so that its resend does not block the next leader. */
+/**
+ * Tells the other replicas of this node's groups that an event loop is busy, so that they wait for it, and which request is
+ * blocking it, so that its resend does not block the next leader.
+ */
 final class LongTaskExchange {
     private final NodeRuntime runtime;
     private final ClusterView cluster;
@@ -23,12 +31,30 @@ final class LongTaskExchange {
     static void start(NodeRuntime runtime, ClusterView cluster) {
         var exchange = new LongTaskExchange(runtime, cluster);
         for (int lane = 0; lane < runtime.loopCount(); lane++) {
-            Endpoint endpoint = runtime.network()
-                    .bind(
-                            Service.WATCHDOG.addressOn(runtime.nodeId(), lane),
-                            (_, message) -> exchange.recordTask((LongTask) message));
+            Endpoint endpoint =
+                    runtime.network().bind(Service.WATCHDOG.addressOn(runtime.nodeId(), lane), exchange::onMessage);
             runtime.loop(lane).taskTracker().setLongTaskListener(task -> exchange.sendTask(endpoint, task));
+            runtime.loop(lane).taskTracker().setBusyLoopListener(() -> exchange.sendBusyLoop(endpoint));
         }
+    }
+
+    private void onMessage(Address sender, Message message) {
+        if (message instanceof LongTask task) {
+            recordTask(task);
+        } else {
+            runtime.network().recordSlowTransfer(sender.nodeId());
+        }
+    }
+
+    private void sendBusyLoop(Endpoint endpoint) {
+        ClusterMetadata metadata = cluster.metadata();
+        Stream.concat(Stream.of(metadata.controller()), metadata.shards().stream())
+                .map(GroupPlacement::hostNodeIds)
+                .filter(hostIds -> hostIds.contains(runtime.nodeId()))
+                .flatMap(List::stream)
+                .distinct()
+                .filter(nodeId -> nodeId != runtime.nodeId())
+                .forEach(nodeId -> endpoint.send(Service.WATCHDOG.addressOn(nodeId), new BusyLoop()));
     }
 
     private void sendTask(Endpoint endpoint, LongTask task) {

@@ -28,12 +28,19 @@ final class LoopWatchdog {
 
     private static final long LONG_TASK_CPU_NANOS = MILLISECONDS.toNanos(20);
 
+    /**
+     * Up to this CPU time of a task, peers wait for its loop instead of electing other leaders. The largest transaction needs
+     * under 1 s, which a busy machine stretches beyond the election timeout. See journal/design/busy-loops.md.
+     */
+    private static final long MAX_BUSY_TASK_CPU_NANOS = SECONDS.toNanos(2);
+
     /** The task that a loop was running at the last check. */
     private static final class TaskSample {
         final SystemEventLoop loop;
         long taskCount = -1;
         long startCpuNanos;
         long usedCpuNanos;
+        boolean hasProgressed;
 
         @Nullable
         TaskOwner owner;
@@ -47,6 +54,7 @@ final class LoopWatchdog {
             long cpuNanos = loop.cpuNanos();
             owner = loop.taskTracker().getOwner();
             long currentTaskCount = loop.taskTracker().getTaskCount();
+            hasProgressed = currentTaskCount == taskCount && cpuNanos - startCpuNanos > usedCpuNanos;
             if (currentTaskCount == taskCount) {
                 usedCpuNanos = cpuNanos - startCpuNanos;
             } else {
@@ -87,12 +95,22 @@ final class LoopWatchdog {
     private void reportLongTasks() {
         SystemEventLoop reporter =
                 Collections.min(samples, Comparator.comparingLong(sample -> sample.usedCpuNanos)).loop;
+        if (samples.stream().anyMatch(sample -> isBusy(sample) && !sample.loop.equals(reporter))) {
+            reporter.execute(reporter.taskTracker()::reportBusyLoop);
+        }
         for (TaskSample sample : samples) {
             if (sample.owner != null && sample.usedCpuNanos > LONG_TASK_CPU_NANOS && !sample.loop.equals(reporter)) {
                 LongTask task = new LongTask(sample.owner, isStuck(sample));
                 reporter.execute(() -> reporter.taskTracker().reportLongTask(task));
             }
         }
+    }
+
+    /** A task that waits, as for a stalled disk, uses no CPU time and so is not busy. */
+    private static boolean isBusy(TaskSample sample) {
+        return sample.hasProgressed
+                && sample.usedCpuNanos > LONG_TASK_CPU_NANOS
+                && sample.usedCpuNanos < MAX_BUSY_TASK_CPU_NANOS;
     }
 
     private boolean isStuck(TaskSample sample) {

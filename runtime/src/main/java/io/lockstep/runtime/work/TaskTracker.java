@@ -29,6 +29,7 @@ public final class TaskTracker {
     private final AtomicReference<@Nullable TaskOwner> owner = new AtomicReference<>();
     private Set<TaskOwner> stuckOwners = Set.of();
     private volatile Consumer<LongTask> longTaskListener = _ -> {};
+    private volatile Runnable busyLoopListener = () -> {};
 
     public void countTask() {
         taskCount.setRelease(taskCount.getPlain() + 1);
@@ -76,6 +77,16 @@ public final class TaskTracker {
     /** Reports {@code task} on behalf of another loop of this node, which it blocks. */
     public void reportLongTask(LongTask task) {
         longTaskListener.accept(task);
+    }
+
+    /** Thread-safe. {@code listener} runs on this loop. */
+    public void setBusyLoopListener(Runnable listener) {
+        busyLoopListener = listener;
+    }
+
+    /** Reports that another loop of this node is a {@link BusyLoop}. */
+    public void reportBusyLoop() {
+        busyLoopListener.run();
     }
 
     public void recordPeerTask(LongTask task, long nowNanos) {

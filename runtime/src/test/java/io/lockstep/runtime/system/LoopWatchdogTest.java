@@ -16,11 +16,14 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The tasks of a real loop run the watchdog's checks themselves, so that no result depends on thread scheduling. */
 class LoopWatchdogTest {
@@ -75,6 +78,27 @@ class LoopWatchdogTest {
         }
 
         assertThat(tasks).containsExactly(new LongTask(owner, /* isStuck= */ true));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, 1", "0, 0", "2100, 0"})
+    void reportsABusyLoopOnlyWhileItsTaskComputesWithinTheBound(
+            long cpuMillis, int expectedCount, @TempDir Path directory) throws IOException {
+        SystemEventLoop otherLoop = createLoop();
+        AtomicInteger reportCount = new AtomicInteger();
+        otherLoop.taskTracker().setBusyLoopListener(reportCount::incrementAndGet);
+        watchdog = new LoopWatchdog(List.of(loop, otherLoop), new SystemDisk(directory), Long.MAX_VALUE, failures::add);
+        otherLoop.start();
+        try {
+            CompletableFuture.runAsync(() -> {}, otherLoop).join();
+            startTask(new TaskOwner.Index(1), () -> consumeCpu(MILLISECONDS.toNanos(cpuMillis)))
+                    .join();
+            CompletableFuture.runAsync(() -> {}, otherLoop).join();
+        } finally {
+            otherLoop.stop();
+        }
+
+        assertThat(reportCount).hasValue(expectedCount);
     }
 
     @Test

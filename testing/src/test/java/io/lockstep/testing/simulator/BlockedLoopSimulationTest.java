@@ -39,6 +39,28 @@ class BlockedLoopSimulationTest extends ScriptedSimulationBase {
         openSession(GATEWAY_ID).execute("DELETE FROM items WHERE k = 1", "CREATE SEQUENCE later_ids");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 1", "false, ERROR 40001"})
+    void transactionOutlastsABlockedLeaderOnlyIfItsLoopIsReportedAsBusy(boolean isReported, String expectedResult) {
+        ScriptedSession session = startClusterWithGateway();
+        session.execute("CREATE TABLE items (k int, id int, PRIMARY KEY (k, id))");
+        int shardId = session.queryInt("SELECT lockstep.shard_of(1)");
+        runForSeconds(10);
+        session.execute("BEGIN", "INSERT INTO items VALUES (1, 0) RETURNING id");
+        session.sendQuery("INSERT INTO items VALUES (1, 1) RETURNING id");
+        Address leader = blockLoopAtNextRequest(shardId).leader();
+        var process = simulation.node(leader.nodeId()).process();
+        for (int checkCount = 0; checkCount < 25; checkCount++) {
+            simulation.runFor(Duration.ofMillis(100));
+            if (isReported) {
+                process.loop(leader.lane() + 1).taskTracker().reportBusyLoop();
+            }
+        }
+        process.loop(leader.lane()).resume();
+
+        assertThat(session.awaitResult()).isEqualTo(expectedResult);
+    }
+
     /** Returns the leader whose loop {@code sql} has blocked for 8 s. */
     private SimulatedNode sendBlockingRequest(ScriptedSession session, String sql, boolean isStuck) {
         session.execute("CREATE TABLE items (k int PRIMARY KEY)");

@@ -50,7 +50,8 @@ final class FeatureScenario {
                 simulation, hasSmallMemory ? sizes.computeRowMemoryBytes() : sizes.computeMinMemoryBytes());
         faults = new FaultSchedule(cluster);
         context = new WorkloadContext(cluster, faults, sizes);
-        // Drawn before a node consumes random numbers, so that a change of the server cannot leave a workload with too few seeds.
+        // Drawn before a node consumes random numbers, so that a change of the server cannot leave a workload with too
+        // few seeds.
         workloadFactories = drawWorkloadFactories();
     }
 
