@@ -36,6 +36,9 @@ class Node:
         self.stalled_seconds = 0.0
         self.pause_count = 0
         self.pause_lock = threading.Lock()
+        if node_id == 0:
+            data_directory.mkdir(parents=True, exist_ok=True)
+            (data_directory / "create-cluster").touch()
         self.start_process()
 
     def start_process(self) -> None:
