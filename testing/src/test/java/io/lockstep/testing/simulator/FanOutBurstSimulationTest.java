@@ -24,7 +24,6 @@ class FanOutBurstSimulationTest extends ScriptedSimulationBase {
     private static final String READ_PAGE = "SELECT price FROM by_price WHERE seller_id = 1 ORDER BY price, id LIMIT 1";
 
     private ScriptedSession writer;
-    private long receivedChangeCount;
     private int price;
     private int paddingLength;
 
@@ -32,7 +31,7 @@ class FanOutBurstSimulationTest extends ScriptedSimulationBase {
     @ValueSource(ints = {1, 3})
     void burstCostsTwoFanOuts(int projectorPartitionCount) {
         createView(projectorPartitionCount, 1000, TuningConfig.DEFAULT);
-        limitViewRate(Duration.ofSeconds(3));
+        FrameThrottle throttle = limitViewRate(Duration.ofSeconds(3));
 
         for (int i = 0; i < 100; i++) {
             raisePrice();
@@ -40,7 +39,8 @@ class FanOutBurstSimulationTest extends ScriptedSimulationBase {
 
         writer.execute("SET lockstep.wait_timeout = '1min'");
         assertThat(writer.execute(READ_PRICES)).isEqualTo(price + "," + ORDER_COUNT);
-        assertThat(receivedChangeCount).isBetween(2L * CHANGES_PER_FAN_OUT, 2L * CHANGES_PER_FAN_OUT + 2);
+        assertThat(throttle.getChangeCount(VIEW_NODE_ID))
+                .isBetween(2L * CHANGES_PER_FAN_OUT, 2L * CHANGES_PER_FAN_OUT + 2);
         assertThat(writer.execute("SELECT lockstep.verify('by_price') ->> 'mismatch_count'"))
                 .isEqualTo("0");
     }
@@ -48,7 +48,7 @@ class FanOutBurstSimulationTest extends ScriptedSimulationBase {
     @Test
     void repricingsInOneTransactionCostOneFanOut() {
         createView(1, 1000, TuningConfig.DEFAULT);
-        limitViewRate(Duration.ofSeconds(1));
+        FrameThrottle throttle = limitViewRate(Duration.ofSeconds(1));
 
         writer.execute("BEGIN");
         raisePrice();
@@ -56,7 +56,7 @@ class FanOutBurstSimulationTest extends ScriptedSimulationBase {
         writer.execute("COMMIT");
 
         assertThat(writer.execute(READ_PRICES)).isEqualTo(price + "," + ORDER_COUNT);
-        assertThat(receivedChangeCount).isEqualTo(CHANGES_PER_FAN_OUT);
+        assertThat(throttle.getChangeCount(VIEW_NODE_ID)).isEqualTo(CHANGES_PER_FAN_OUT);
     }
 
     /** The node learns of the cuts of a burst, and then of no span, although it receives the frames. */
@@ -165,12 +165,12 @@ class FanOutBurstSimulationTest extends ScriptedSimulationBase {
         runForSeconds(15);
     }
 
-    private void limitViewRate(Duration fanOutDuration) {
+    private FrameThrottle limitViewRate(Duration fanOutDuration) {
         var throttle = new FrameThrottle(simulation, fanOutDuration.toNanos() / CHANGES_PER_FAN_OUT);
         simulation.network().setInterceptor((sender, destination, message) -> {
-            receivedChangeCount += destination.nodeId() == VIEW_NODE_ID ? FrameThrottle.countChanges(message) : 0;
             return destination.nodeId() < VIEW_NODE_ID ? message : throttle.intercept(sender, destination, message);
         });
+        return throttle;
     }
 
     private void raisePrice() {
