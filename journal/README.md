@@ -38,6 +38,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Sending a pipelined transaction as one request](design/deferred-writes.md)
 - [The gateway's write path](design/gateway-write-path.md)
 - [Admission against logged dependencies](design/admission.md)
+- [Atomic commit across shards](design/atomic-commit.md)
 - [Pacing bulk writes on view lag](design/bulk-writes.md): **superseded** by [backpressure](design/backpressure.md)
 - [Bulk load, and data larger than memory](design/bulk-load.md)
 - [A change of a shard key cannot be atomic](design/key-move-atomicity.md)

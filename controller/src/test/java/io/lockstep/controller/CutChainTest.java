@@ -92,6 +92,9 @@ class CutChainTest {
                 .network()
                 .setInterceptor((_, _, message) -> message instanceof FeedMessage.GroupReport ? null : message);
         long[] indexes = IntStream.range(0, 12).mapToLong(cluster::write).toArray();
+        // A fresh cut need not cover an entry that has not committed.
+        cluster.simulation.runFor(Duration.ofMillis(20));
+        assertThat(cluster.getLatestCut().indexes()).isNotEqualTo(indexes);
 
         long number = cluster.awaitValue(startFreshCut(cluster));
 

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.cluster.PrepareStatus;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogPosition;
@@ -66,7 +67,12 @@ final class FakeShards {
         @Override
         public void apply(EntryView entry) {
             if (leading && entry.isCommand()) {
-                reporter.reportCommit(shardId, entry.term(), entry.index(), Longs.fromByteArray(entry.toPayload()));
+                reporter.reportCommit(
+                        shardId,
+                        entry.term(),
+                        entry.index(),
+                        Longs.fromByteArray(entry.toPayload()),
+                        PrepareStatus.NONE);
             }
         }
 

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.protocol.shard.EntryFormat;
@@ -22,6 +23,7 @@ import io.lockstep.replication.StateMachine;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.shard.leader.LeaderServices;
 import io.lockstep.shard.leader.ResponseCache;
 import io.lockstep.shard.leader.ShardLeader;
@@ -36,15 +38,12 @@ import io.lockstep.shard.state.StateWriter;
 import io.lockstep.shard.stream.ChangeStream;
 import io.lockstep.shard.stream.StreamOutbox;
 import io.lockstep.sql.catalog.Catalog;
-import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of one shard: connects its Raft group to its state, its streams, its scans and, at times, its leader. */
 final class ShardReplica implements StateMachine {
-    /** The log is kept for this many ticks, so that a recent cut can be scanned without having been pinned. */
-    private static final int RETAINED_TICK_COUNT = 60;
 
     private static final int MAX_LEADER_SUBSCRIBERS = 256;
 
@@ -68,7 +67,8 @@ final class ShardReplica implements StateMachine {
     private final ReplicatedGroup group;
     private final ChangeStream stream;
     private final ScanService scans;
-    private final ArrayDeque<Long> appliedIndexByTick = new ArrayDeque<>();
+    private final LogRetention retention = new LogRetention();
+    private final MemoryReservation prepareMemory;
     private AppliedState state;
 
     /** The latest clients that found this replica not leading. They learn of its leadership without polling. */
@@ -90,6 +90,7 @@ final class ShardReplica implements StateMachine {
         this.context = context;
         this.shardId = placement.groupId();
         this.state = context.store().takeState(shardId);
+        this.prepareMemory = context.leaderServices().createPrepareReservation();
         this.uncheckedCatalogVersion = context.cluster().metadata().catalog().version();
         this.group = replication.addGroup(
                 shardId, placement.voters(), placement.hostNodeIds(), state.appliedPosition(), this);
@@ -143,6 +144,7 @@ final class ShardReplica implements StateMachine {
     public void apply(EntryView entry) {
         state.apply(entry);
         context.writer().markDirty(state, entry);
+        countPrepareMemory();
         if (leader != null) {
             leader.onApplied();
         }
@@ -175,6 +177,12 @@ final class ShardReplica implements StateMachine {
         group.requestRefusedEntries();
     }
 
+    private void countPrepareMemory() {
+        if (prepareMemory.getReservedBytes() != state.prepares().getSizeBytes()) {
+            prepareMemory.forceResize(state.prepares().getSizeBytes());
+        }
+    }
+
     private void schedulePublish() {
         if (!publishScheduled) {
             publishScheduled = true;
@@ -188,9 +196,20 @@ final class ShardReplica implements StateMachine {
     }
 
     void reportPosition(StatusReporter reporter) {
-        if (leader != null) {
+        if (leader == null) {
+            return;
+        }
+        Cut cut = context.cluster().latestCut();
+        // The home's entry may already be in the cuts, which cannot list a prepare from before a forced recovery.
+        if (state.prepares().isEmpty()
+                || state.prepares().listEntries().getFirst().record().historyNumber() == cut.getHistoryNumber()) {
             LogPosition position = state.appliedPosition();
-            reporter.reportCommit(shardId, position.term(), position.index(), state.catalogVersion());
+            reporter.reportCommit(
+                    shardId,
+                    position.term(),
+                    position.index(),
+                    state.getSettledCatalogVersion(),
+                    state.createPrepareStatus(cut));
         }
     }
 
@@ -198,6 +217,7 @@ final class ShardReplica implements StateMachine {
     public void onLeadershipGained(long term) {
         leader = new ShardLeader(context.leaderServices(), group, state, term, responses);
         leader.advanceCatalog(context.cluster().metadata().catalog().version());
+        leader.resumePrepares();
         leaderSubscribers.forEach(this::sendLeaderStatus);
         leaderSubscribers.clear();
         schedulePublish();
@@ -272,18 +292,15 @@ final class ShardReplica implements StateMachine {
         ClusterNode node = metadata.nodes().get(context.nodeId());
         drainTicks = node != null && node.draining() ? drainTicks + 1 : 0;
         scheduleCleanup(metadata.catalog());
-        appliedIndexByTick.addLast(state.appliedPosition().index());
-        if (appliedIndexByTick.size() > RETAINED_TICK_COUNT) {
-            group.setRetentionIndex(Math.min(
-                            appliedIndexByTick.removeFirst(),
-                            metadata.retainedCut().index(shardId))
-                    + 1);
-        }
+        group.setRetentionIndex(
+                retention.advanceRetentionIndex(state, metadata.retainedCut().index(shardId)));
+        state.commits().removeResolved(shardId, context.cluster().latestCut());
+        countPrepareMemory();
     }
 
     private void scheduleCleanup(Catalog catalog) {
         if (!cleanupScheduled
-                && catalog.version() == state.catalogVersion()
+                && catalog.version() == state.getSettledCatalogVersion()
                 && catalog.version() > cleanedCatalogVersion) {
             cleanupScheduled = true;
             cleanedCatalogVersion = catalog.version();
@@ -296,5 +313,6 @@ final class ShardReplica implements StateMachine {
         onLeadershipLost();
         stream.close();
         scans.close();
+        prepareMemory.release();
     }
 }

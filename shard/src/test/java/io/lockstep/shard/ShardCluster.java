@@ -9,6 +9,7 @@ import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.MutableClusterView;
+import io.lockstep.protocol.cluster.PrepareStatus;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.ShardLane;
 import io.lockstep.protocol.cluster.StatusReporter;
@@ -242,9 +243,8 @@ final class ShardCluster {
         boolean isBackward = access == ShardMessage.ScanRequest.Access.BACKWARD;
         Object outcome = await(callback -> scanner.scan(
                 new ShardMessage.ScanRequest(
+                        cut,
                         shardId,
-                        cut.term(shardId),
-                        cut.index(shardId),
                         storageId,
                         isBackward ? KeyRange.ALL.start() : nextKey,
                         isBackward && nextKey.length > 0 ? nextKey : KeyRange.ALL.end(),
@@ -313,7 +313,7 @@ final class ShardCluster {
         }
 
         @Override
-        public void reportCommit(int shardId, long term, long index, long catalogVersion) {
+        public void reportCommit(int shardId, long term, long index, long catalogVersion, PrepareStatus prepares) {
             if (index > indexes[shardId]) {
                 terms[shardId] = term;
                 indexes[shardId] = index;

@@ -13,6 +13,7 @@ import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.MutableClusterView;
 import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.protocol.cluster.PrepareStatus;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
@@ -206,7 +207,7 @@ public final class SimulatedViews {
     private StatusReporter createReporter(int nodeId) {
         return new StatusReporter() {
             @Override
-            public void reportCommit(int shardId, long term, long index, long catalogVersion) {}
+            public void reportCommit(int shardId, long term, long index, long catalogVersion, PrepareStatus prepares) {}
 
             @Override
             public void addProgressSource(Supplier<List<ReplicaProgress>> source) {

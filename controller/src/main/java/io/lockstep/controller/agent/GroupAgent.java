@@ -1,6 +1,5 @@
 package io.lockstep.controller.agent;
 
-import io.lockstep.controller.feed.FeedMessage.Commit;
 import io.lockstep.controller.feed.FeedMessage.Leadership;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
@@ -12,6 +11,8 @@ import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.replication.ReplicationHost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -142,8 +143,8 @@ final class GroupAgent {
         return leaderships;
     }
 
-    /** Runs a ReadIndex on every shard that this node leads, and returns the confirmed positions. */
-    void confirmCommits(Consumer<List<Commit>> onConfirmed) {
+    /** Runs a ReadIndex on every shard that this node leads, and returns the confirmed indexes by shard id. */
+    void confirmIndexes(Consumer<Map<Integer, Long>> onConfirmed) {
         Confirmation confirmation = new Confirmation(onConfirmed);
         for (int shardId = 0; shardId < view.metadata().shardCount(); shardId++) {
             ReplicatedGroup group = findLedGroup(shardId);
@@ -164,11 +165,11 @@ final class GroupAgent {
     }
 
     private static final class Confirmation {
-        private final List<Commit> commits = new ArrayList<>();
-        private final Consumer<List<Commit>> onComplete;
+        private final Map<Integer, Long> indexesByShardId = new TreeMap<>();
+        private final Consumer<Map<Integer, Long>> onComplete;
         private int pendingCount = 1;
 
-        Confirmation(Consumer<List<Commit>> onComplete) {
+        Confirmation(Consumer<Map<Integer, Long>> onComplete) {
             this.onComplete = onComplete;
         }
 
@@ -177,7 +178,7 @@ final class GroupAgent {
             return new ReplicatedGroup.ReadIndexCallback() {
                 @Override
                 public void onConfirmed(LogPosition position) {
-                    commits.add(new Commit(shardId, position.term(), position.index(), 0));
+                    indexesByShardId.put(shardId, position.index());
                     countDown();
                 }
 
@@ -190,7 +191,7 @@ final class GroupAgent {
 
         void countDown() {
             if (--pendingCount == 0) {
-                onComplete.accept(commits);
+                onComplete.accept(indexesByShardId);
             }
         }
     }

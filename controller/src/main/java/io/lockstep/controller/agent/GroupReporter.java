@@ -10,6 +10,7 @@ import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.PrepareStatus;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
@@ -18,8 +19,10 @@ import io.lockstep.runtime.WriteStage;
 import io.lockstep.runtime.async.CoalescingTask;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.micrometer.core.instrument.Timer;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +36,9 @@ final class GroupReporter {
     private final CoalescingTask flushTask = new CoalescingTask(this::runWhenReportIsDue, this::flush);
     private final ByteWriter encodedCommits = new ByteWriter();
 
-    // The latest commit, by shard id.
-    private final long[] terms;
-    private final long[] indexes;
-    private final long[] catalogVersions;
+    /** The latest commit, by shard id. */
+    private final Commit[] commits;
+
     private final BitSet unsentShards = new BitSet();
     private boolean leadershipsUnsent;
     private @Nullable SampledCommit sampledCommit;
@@ -58,9 +60,8 @@ final class GroupReporter {
         this.view = view;
         this.groups = new GroupAgent(endpoint.address().nodeId(), replication, view);
         this.reportTimer = WriteStage.REPORT.registerTimer(runtime.metrics());
-        this.terms = new long[view.metadata().shardCount()];
-        this.indexes = new long[terms.length];
-        this.catalogVersions = new long[terms.length];
+        this.commits = new Commit[view.metadata().shardCount()];
+        Arrays.setAll(commits, shardId -> new Commit(shardId, 0, 0, 0, PrepareStatus.NONE));
         this.nextFlushNanos = loop.nowNanos();
         this.controllerLeaderId = view.metadata().controller().leaderId();
         this.awaitedCut = view.latestCut();
@@ -68,11 +69,9 @@ final class GroupReporter {
         loop.execute(this::tick);
     }
 
-    void reportCommit(int shardId, long term, long index, long catalogVersion) {
-        leadershipsUnsent |= term != terms[shardId];
-        terms[shardId] = term;
-        indexes[shardId] = index;
-        catalogVersions[shardId] = catalogVersion;
+    void reportCommit(int shardId, long term, long index, long catalogVersion, PrepareStatus prepares) {
+        leadershipsUnsent |= term != commits[shardId].term();
+        commits[shardId] = new Commit(shardId, term, index, catalogVersion, prepares);
         unsentShards.set(shardId);
         if (!flushTask.isScheduled()) {
             sampleReportStage(shardId, index);
@@ -102,7 +101,17 @@ final class GroupReporter {
 
     /** Thread-safe. The callback runs on the host's lane. */
     void confirmCommits(Consumer<List<Commit>> onConfirmed) {
-        loop.execute(() -> groups.confirmCommits(onConfirmed));
+        // A shard reports the entries that it has applied after the events of the same iteration.
+        loop.execute(() -> groups.confirmIndexes(
+                indexes -> loop.executeAfterEvents(() -> onConfirmed.accept(listCommitsCovering(indexes)))));
+    }
+
+    /** A position may enter a cut only together with its {@link PrepareStatus}, which Raft does not know. */
+    private List<Commit> listCommitsCovering(Map<Integer, Long> indexesByShardId) {
+        return indexesByShardId.entrySet().stream()
+                .filter(confirmed -> commits[confirmed.getKey()].index() >= confirmed.getValue())
+                .map(confirmed -> commits[confirmed.getKey()])
+                .toList();
     }
 
     /** Passes whether all shard replicas of this host have applied {@code cut}, on the host's lane. Thread-safe. */
@@ -128,8 +137,8 @@ final class GroupReporter {
     private void resendReports() {
         groups.applyPlacement();
         Cut cut = view.latestCut();
-        for (int shardId = 0; shardId < indexes.length; shardId++) {
-            if (!cut.covers(shardId, indexes[shardId]) || groups.findLedGroup(shardId) != null) {
+        for (int shardId = 0; shardId < commits.length; shardId++) {
+            if (!cut.covers(shardId, commits[shardId].index()) || groups.findLedGroup(shardId) != null) {
                 unsentShards.set(shardId);
             }
         }
@@ -156,8 +165,7 @@ final class GroupReporter {
 
     private void flush() {
         for (int shardId = unsentShards.nextSetBit(0); shardId >= 0; shardId = unsentShards.nextSetBit(shardId + 1)) {
-            CommitList.writeCommit(
-                    encodedCommits, new Commit(shardId, terms[shardId], indexes[shardId], catalogVersions[shardId]));
+            CommitList.writeCommit(encodedCommits, commits[shardId]);
         }
         List<Leadership> leaderships = leadershipsUnsent ? groups.listLeaderships() : List.of();
         unsentShards.clear();

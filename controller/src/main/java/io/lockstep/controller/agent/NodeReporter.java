@@ -5,6 +5,7 @@ import io.lockstep.controller.feed.NodeStatus;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.MutableClusterView;
+import io.lockstep.protocol.cluster.PrepareStatus;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.ShardLane;
@@ -51,10 +52,10 @@ final class NodeReporter implements StatusReporter {
     }
 
     @Override
-    public void reportCommit(int shardId, long term, long index, long catalogVersion) {
+    public void reportCommit(int shardId, long term, long index, long catalogVersion, PrepareStatus prepares) {
         groupReporters
                 .get(ShardLane.ofShard(shardId, groupReporters.size()).index())
-                .reportCommit(shardId, term, index, catalogVersion);
+                .reportCommit(shardId, term, index, catalogVersion, prepares);
     }
 
     /** Passes the positions of the shards whose leadership by this node a quorum confirms after this call. */

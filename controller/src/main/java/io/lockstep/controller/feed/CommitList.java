@@ -1,6 +1,7 @@
 package io.lockstep.controller.feed;
 
 import io.lockstep.controller.feed.FeedMessage.Commit;
+import io.lockstep.protocol.cluster.PrepareStatus;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import java.util.List;
@@ -19,13 +20,18 @@ public record CommitList(byte[] bytes) {
         output.writeVarLong(commit.term());
         output.writeVarLong(commit.index());
         output.writeVarLong(commit.catalogVersion());
+        commit.prepares().write(output);
     }
 
     public void forEach(Consumer<Commit> action) {
         ByteReader input = new ByteReader(bytes);
         while (input.hasRemaining()) {
-            action.accept(
-                    new Commit(input.readVarInt(), input.readVarLong(), input.readVarLong(), input.readVarLong()));
+            action.accept(new Commit(
+                    input.readVarInt(),
+                    input.readVarLong(),
+                    input.readVarLong(),
+                    input.readVarLong(),
+                    PrepareStatus.read(input)));
         }
     }
 }

@@ -4,6 +4,7 @@ import io.lockstep.controller.state.MetadataDelta;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.protocol.cluster.PrepareStatus;
 import io.lockstep.protocol.cluster.ViewBacklog;
 import io.lockstep.runtime.Message;
 import java.util.List;
@@ -87,7 +88,7 @@ public sealed interface FeedMessage extends Message {
     record ConfirmCommits() implements FeedMessage {}
 
     /** A committed position, at or before which the shard's log has reached {@code catalogVersion}. */
-    record Commit(int shardId, long term, long index, long catalogVersion) {}
+    record Commit(int shardId, long term, long index, long catalogVersion, PrepareStatus prepares) {}
 
     /**
      * A group that the sender leads.

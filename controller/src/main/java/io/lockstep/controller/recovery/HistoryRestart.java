@@ -4,7 +4,6 @@ import com.google.common.math.LongMath;
 import io.lockstep.controller.state.ControllerEntry;
 import io.lockstep.controller.state.ControllerRecord;
 import io.lockstep.controller.state.ControllerState;
-import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Cut;
@@ -46,8 +45,7 @@ public final class HistoryRestart {
         Catalog recovered = CatalogRecovery.recoverCatalog(state, survivors);
         Catalog catalog =
                 recovered.withVersion(recovered.version() + SKIPPED_IDS).skipIds(SKIPPED_IDS);
-        long cutNumber =
-                (state.cuts().latestCut().number() / CutChain.CUTS_PER_HISTORY + 2) * CutChain.CUTS_PER_HISTORY;
+        long cutNumber = (state.cuts().latestCut().getHistoryNumber() + 2) * Cut.CUTS_PER_HISTORY;
         ClusterMetadata metadata = new ClusterMetadata(
                 old.clusterId(),
                 old.version() + SKIPPED_IDS,

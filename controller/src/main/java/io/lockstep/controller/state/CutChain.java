@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class CutChain {
     static final int BLOCK_CUT_COUNT = 1024;
 
-    /** A forced recovery continues at a multiple of this. It is a multiple of the block size, and over a year of cuts. */
-    public static final long CUTS_PER_HISTORY = 1L << 36;
-
     /** About 40 minutes of cuts at full load. */
     private static final long MAX_BLOCK_BYTES = 64 << 20;
 
@@ -34,7 +31,7 @@ public final class CutChain {
 
     /** Returns a number that only a forced recovery changes, and that each one increases. */
     public static long getHistoryNumber(ClusterMetadata metadata) {
-        return metadata.retainedCut().number() / CUTS_PER_HISTORY;
+        return metadata.retainedCut().getHistoryNumber();
     }
 
     public Cut latestCut() {

@@ -3,7 +3,9 @@ package io.lockstep.gateway.query;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import io.lockstep.gateway.session.Session;
@@ -240,17 +242,19 @@ public final class PreparedQuery {
         if (session.transaction().isolation().getHeldSnapshot() != null) {
             return LoopFuture.DONE;
         }
+        // The later statements of a transaction that holds this cut may read other keys.
+        boolean coversAllKeys = session.transaction().isolation().holdsOneCut();
         return SessionWork.compute(
                         session,
-                        () -> keys.tableIdsByKey().keySet().stream()
-                                .map(key -> {
-                                    ValueCosts.chargeValue(key.bytes(), 1);
-                                    return session.lane().shards().shardOf(key.bytes());
-                                })
-                                .distinct()
-                                .toList())
-                .thenCompose(shardIds -> LoopFuture.allOf(
-                        shardIds.stream().map(session.token()::readPosition).toList()));
+                        () -> Multimaps.index(
+                                Iterables.transform(keys.tableIdsByKey().keySet(), ByteKey::bytes), key -> {
+                                    ValueCosts.chargeValue(key, 1);
+                                    return session.lane().shards().shardOf(key);
+                                }))
+                .thenCompose(keysByShardId -> LoopFuture.allOf(keysByShardId.keySet().stream()
+                        .map(shardId -> session.token()
+                                .readPosition(shardId, coversAllKeys ? null : keysByShardId.get(shardId)))
+                        .toList()));
     }
 
     private void addKeyedPath(ScanQuery query) {

@@ -273,7 +273,8 @@ public final class SchemaTransaction implements SchemaParticipant {
 
     @Override
     public boolean canCommitInShard() {
-        return session.coordinator().rows().getLockedKeys().size() == 1;
+        return session.coordinator().rows().getLockedKeys().size() == 1
+                || session.coordinator().rows().commitsAtomically();
     }
 
     @Override

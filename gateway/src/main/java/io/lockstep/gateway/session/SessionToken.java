@@ -17,6 +17,7 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -220,13 +221,13 @@ public final class SessionToken {
                         .formatted(lane.runtime().nodeId(), cut.number(), cutNumber));
     }
 
-    /** Adds the latest committed position of {@code shardId}. */
-    public LoopFuture<Void> readPosition(int shardId) {
+    /** Adds a position of {@code shardId} that covers the acknowledged writes, under {@code shardKeys} if they are present. */
+    public LoopFuture<Void> readPosition(int shardId, @Nullable List<byte[]> shardKeys) {
         BitSet coveredShardIds = getFreshness().shardIds;
         if (reusesFreshness && coveredShardIds.get(shardId)) {
             return LoopFuture.DONE;
         }
-        return session.callShard(() -> lane.shards().readPosition(shardId))
+        return session.callShard(() -> lane.shards().readPosition(shardId, shardKeys))
                 .thenAccept(_ -> coveredShardIds.set(shardId));
     }
 

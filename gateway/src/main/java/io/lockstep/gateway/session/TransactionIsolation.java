@@ -136,10 +136,9 @@ public final class TransactionIsolation {
         if (getLevel() != Isolation.READ_COMMITTED) {
             throw createIsolationError();
         }
-        if (!session.settings().isPerKey()) {
+        if (session.settings().isSingleKey()) {
             throw SqlException.createSecondShardKeyError()
-                    .withHint(
-                            "Use one transaction per value, or SET lockstep.atomicity = 'per_key' to commit each value separately.");
+                    .withHint("Use one transaction per value, or SET lockstep.atomicity = 'transaction'.");
         }
     }
 

@@ -39,6 +39,7 @@ public final class Settings {
     private final long lockTimeoutNanos;
     private final long idleInTransactionTimeoutNanos;
     private final boolean isPerKey;
+    private final boolean isSingleKey;
     private final boolean readsLatest;
     private final boolean isReadOnlyByDefault;
     private final String defaultIsolation;
@@ -54,6 +55,7 @@ public final class Settings {
         lockTimeoutNanos = parseNanos(Setting.LOCK_TIMEOUT);
         idleInTransactionTimeoutNanos = parseNanos(Setting.IDLE_IN_TRANSACTION_TIMEOUT);
         isPerKey = get(Setting.ATOMICITY).equals("per_key");
+        isSingleKey = get(Setting.ATOMICITY).equals("single_key");
         readsLatest = get(Setting.READ_CONSISTENCY).equals("latest");
         isReadOnlyByDefault = get(Setting.DEFAULT_READ_ONLY).equals("on");
         defaultIsolation = get(Setting.DEFAULT_ISOLATION);
@@ -160,6 +162,10 @@ public final class Settings {
         return Arrays.stream(Setting.values())
                 .map(setting -> new Object[] {setting.parameterName(), get(setting)})
                 .toList();
+    }
+
+    public boolean isSingleKey() {
+        return isSingleKey;
     }
 
     public boolean isPerKey() {

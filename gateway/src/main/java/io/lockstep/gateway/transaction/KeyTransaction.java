@@ -109,6 +109,16 @@ final class KeyTransaction implements Consumer<ShardResult> {
         error = null;
     }
 
+    /** Returns whether both keys are still to be locked, and for the same table. */
+    boolean canSwapLockOrder(KeyTransaction other) {
+        return phase == Phase.UNLOCKED
+                && other.phase == Phase.UNLOCKED
+                && !queuedCalls.isEmpty()
+                && !other.queuedCalls.isEmpty()
+                && queuedCalls.getFirst().plan().tableId()
+                        == other.queuedCalls.getFirst().plan().tableId();
+    }
+
     long getFirstQueuePosition() {
         return queuedCalls.isEmpty() ? Long.MAX_VALUE : queuedCalls.getFirst().queuePosition();
     }

@@ -29,6 +29,7 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
     private List<KeyTransaction> targets = List.of();
     private LoopFuture<Void> outcome = LoopFuture.DONE;
     private boolean commits;
+    private boolean isAtomic;
     private int maxPendingCount;
     private int pendingCount;
     private int nextIndex;
@@ -45,6 +46,11 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
     RequestRound(TransactionContext context, LongFunction<Cancellable> lockWaitReporter) {
         this.context = context;
         this.lockWaitReporter = lockWaitReporter;
+    }
+
+    /** Sets whether the commit requests of later rounds belong to an {@link io.lockstep.protocol.shard.AtomicCommit}. */
+    void setAtomic(boolean atomic) {
+        isAtomic = atomic;
     }
 
     boolean isRunning() {
@@ -70,7 +76,7 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
         nextIndex = 0;
         targets = keys;
         barrierIndex = keys.size();
-        if (commits && keys.size() > 1) {
+        if (commits && keys.size() > 1 && !isAtomic) {
             deferMoveSources();
         }
         LoopFuture<Void> result = new LoopFuture<>();
@@ -166,7 +172,11 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
     /** Runs the writes of {@code key} again if a schema change has failed their commit, since other keys may have committed. */
     private boolean tryReplay(KeyTransaction key) {
         ReplayLog log = key.replayLog;
-        if (log == null || !commits || targets.size() == 1 || !ShardResult.SCHEMA_CHANGED.equals(key.error)) {
+        if (log == null
+                || !commits
+                || isAtomic
+                || targets.size() == 1
+                || !ShardResult.SCHEMA_CHANGED.equals(key.error)) {
             return false;
         }
         key.replayLog = null;
@@ -260,7 +270,7 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
             return null;
         }
         error = PartialCommits.chooseError(context.cancellation().reason(), error);
-        long committedCount = countCommittedKeys();
+        long committedCount = isAtomic ? 0 : countCommittedKeys();
         return committedCount == 0
                 ? error
                 : PartialCommits.describe(

@@ -8,6 +8,7 @@ import io.lockstep.gateway.lane.WritePacer;
 import io.lockstep.gateway.transaction.KeyTransaction.MoveRole;
 import io.lockstep.gateway.transaction.KeyTransaction.Phase;
 import io.lockstep.protocol.cluster.LockId;
+import io.lockstep.protocol.shard.AtomicCommit;
 import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.runtime.async.LoopFuture;
@@ -228,7 +229,7 @@ public final class RowParticipant implements Participant {
 
     /** Makes {@code sourceKey} commit only after {@code destinationKey} has. Both keys must have been enqueued. */
     public void recordRowMove(ByteKey sourceKey, ByteKey destinationKey) {
-        if (sourceKey.equals(destinationKey)) {
+        if (sourceKey.equals(destinationKey) || !context.isPerKey()) {
             return;
         }
         KeyTransaction source = requireNonNull(findKey(sourceKey));
@@ -254,11 +255,13 @@ public final class RowParticipant implements Participant {
             precedingCommit = null;
             return preceding.get().thenCompose(_ -> flush());
         }
-        return isActive()
-                ? runStatements(keys.stream()
-                        .filter(key -> key.phase == Phase.UNLOCKED || !key.queuedCalls.isEmpty())
-                        .toList())
-                : LoopFuture.DONE;
+        return isActive() ? flushKeys(keys) : LoopFuture.DONE;
+    }
+
+    private LoopFuture<Void> flushKeys(List<KeyTransaction> candidates) {
+        return runStatements(candidates.stream()
+                .filter(key -> key.phase == Phase.UNLOCKED || !key.queuedCalls.isEmpty())
+                .toList());
     }
 
     /** Sends {@code request}, which runs no statement, for each key. Requires a flush. */
@@ -286,6 +289,9 @@ public final class RowParticipant implements Participant {
         if (keys.isEmpty()) {
             return LoopFuture.DONE;
         }
+        if (commitsAtomically()) {
+            return commitAtomically();
+        }
         if (isPrepared) {
             return commitPrepared(keys);
         }
@@ -297,6 +303,39 @@ public final class RowParticipant implements Participant {
                 ? awaitAdmission(TransactionContext.NO_SHARD)
                 : first.hasWrites ? awaitAdmission(first.shardTransaction.shardId()) : LoopFuture.DONE;
         return admission.hasSucceeded() ? sendCommits(keys) : admission.thenCompose(_ -> sendCommits(keys));
+    }
+
+    /** Returns whether there are several keys, which commit together. */
+    public boolean commitsAtomically() {
+        return keys.size() > 1 && !context.isPerKey() && hasWrites();
+    }
+
+    /** Returns the transaction whose log entry is the commit point. Requires a flush. */
+    ShardTransaction getCommitPoint() {
+        return keys.getLast().shardTransaction;
+    }
+
+    private LoopFuture<Void> commitAtomically() {
+        round.setAtomic(true);
+        return awaitPacing()
+                .thenCompose(_ -> AtomicCommit.commitParts(shards, new CommitDriver(), listKeysInLockOrder()))
+                .whenComplete((_, _) -> round.setAtomic(false));
+    }
+
+    /**
+     * Sorts each run of unlocked keys whose first statements use one table, so that transfers do not deadlock. The order of the tables stays,
+     * because the last key is locked for the shortest time.
+     */
+    private List<KeyTransaction> listKeysInLockOrder() {
+        List<KeyTransaction> ordered = new ArrayList<>(keys);
+        int startIndex = 0;
+        for (int index = 1; index <= keys.size(); index++) {
+            if (index == keys.size() || !keys.get(index).canSwapLockOrder(keys.get(startIndex))) {
+                ordered.subList(startIndex, index).sort(Comparator.comparing(key -> key.shardKey));
+                startIndex = index;
+            }
+        }
+        return ordered;
     }
 
     @Override
@@ -454,14 +493,17 @@ public final class RowParticipant implements Participant {
     }
 
     private LoopFuture<Void> awaitAdmission(int shardId) {
+        LoopFuture<Void> pacing = awaitPacing();
+        return pacing.hasSucceeded()
+                ? context.awaitCausalDependencies(shardId)
+                : pacing.thenCompose(_ -> context.awaitCausalDependencies(shardId));
+    }
+
+    private LoopFuture<Void> awaitPacing() {
         LoopFuture<Void> pacing = pacer.admit(usedTableIds, totalBytes);
-        if (pacing.hasSucceeded()) {
-            return context.awaitCausalDependencies(shardId);
-        }
-        return context.cancellation()
-                .awaitCompletion(pacing)
-                .thenCompose(_ -> pacing)
-                .thenCompose(_ -> context.awaitCausalDependencies(shardId));
+        return pacing.hasSucceeded()
+                ? pacing
+                : context.cancellation().awaitCompletion(pacing).thenCompose(_ -> pacing);
     }
 
     private LoopFuture<Void> runStatements(List<KeyTransaction> targets) {
@@ -483,5 +525,27 @@ public final class RowParticipant implements Participant {
         unsentCallCount = 0;
         unsentBytes = 0;
         return round.start(targets, commits, maxConcurrency);
+    }
+
+    private final class CommitDriver implements AtomicCommit.Driver<KeyTransaction> {
+        @Override
+        public ShardTransaction getTransaction(KeyTransaction key) {
+            return key.shardTransaction;
+        }
+
+        @Override
+        public LoopFuture<Void> runStatements(List<KeyTransaction> parts) {
+            return flushKeys(parts);
+        }
+
+        @Override
+        public LoopFuture<Void> sendCommits(List<KeyTransaction> parts) {
+            return RowParticipant.this.sendCommits(parts);
+        }
+
+        @Override
+        public LoopFuture<Void> awaitAdmission(int homeShardId) {
+            return context.awaitCausalDependencies(homeShardId);
+        }
     }
 }

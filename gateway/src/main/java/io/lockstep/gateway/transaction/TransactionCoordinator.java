@@ -330,9 +330,15 @@ public final class TransactionCoordinator {
 
     private LoopFuture<Void> commitRows() {
         long startNanos = commitMeter.start(loop);
-        LoopFuture<Void> outcome = rows.canLockInKeyOrder() && isInBlock()
-                ? rows.prepareInKeyOrder().thenCompose(_ -> rows.commit())
-                : rows.commit();
+        LoopFuture<Void> outcome;
+        if (rows.commitsAtomically()) {
+            // After a failed statement the client may roll back to a savepoint, which a prepared shard could not do.
+            outcome = savepoints.isEmpty() ? rows.commit() : rows.flush().thenCompose(_ -> rows.commit());
+        } else {
+            outcome = rows.canLockInKeyOrder() && isInBlock()
+                    ? rows.prepareInKeyOrder().thenCompose(_ -> rows.commit())
+                    : rows.commit();
+        }
         return outcome.thenCompose(_ -> {
             rows = rows.recycle();
             hasRowsBeforeDdl = false;
@@ -390,8 +396,7 @@ public final class TransactionCoordinator {
             }
             return rows.prepare()
                     .thenCompose(_ -> schema.canCommitInShard()
-                            ? rows.forEachShardTransaction(schema::attachTo)
-                                    .thenCompose(_ -> runCommit(this::commitRows))
+                            ? schema.attachTo(rows.getCommitPoint()).thenCompose(_ -> runCommit(this::commitRows))
                             : runCommit(this::commitInTwoParts));
         });
     }

@@ -116,7 +116,7 @@ final class LockingWrite {
 
     private LoopFuture<WriteOutcome> finishAttempt(WriteOutcome outcome) {
         // A value without rows must not use up the only one of the transaction.
-        if (isWholeTransaction || !locks.isNamed() || !session.settings().isPerKey()) {
+        if (isWholeTransaction || !locks.isNamed() || session.settings().isSingleKey()) {
             releaseUnwrittenKeys();
         }
         // The statement can start over only until it completes, so its commit must be a part of it.
@@ -171,8 +171,8 @@ final class LockingWrite {
                 .distinct()
                 .limit(WriteLocks.MAX_KEY_COUNT + 1)
                 .toList();
-        // Without per_key, a second value is an error only if the statement has a row for it.
-        boolean isLockable = session.settings().isPerKey()
+        // Under single_key, a second value is an error only if the statement has a row for it.
+        boolean isLockable = !session.settings().isSingleKey()
                 ? selected.size() <= WriteLocks.MAX_KEY_COUNT
                 : selected.size() == 1 && (!addedKeys.isEmpty() || !getRows().isAdditionalKey(selected.getFirst()));
         return isLockable ? selected : List.of();

@@ -159,7 +159,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
     }
 
     private LoopFuture<WriteOutcome> enqueueWrite(Session session, byte[] parameters) {
-        if (shardKeyUpdateFactory != null && session.settings().isPerKey()) {
+        if (shardKeyUpdateFactory != null && !session.settings().isSingleKey()) {
             return shardKeyUpdateFactory
                     .apply(RowCodec.countFields(parameters, 0, parameters.length))
                     .execute(session, parameters);

@@ -148,16 +148,15 @@ final class InitialScan {
 
         private void fetchPage(MemoryReservation memory) {
             var scan = new ShardMessage.ScanRequest(
-                    shardId,
-                    cut.term(shardId),
-                    cut.index(shardId),
-                    storageId,
-                    requireNonNull(nextKey),
-                    KeyCodec.prefixEnd(new byte[0]),
-                    ShardScanner.DEFAULT_PAGE_BYTES,
-                    ShardMessage.ScanRequest.Access.FORWARD,
-                    null,
-                    isNextRowWide ? Integer.MAX_VALUE : MAX_PREFETCHED_ROW_BYTES);
+                            cut,
+                            shardId,
+                            storageId,
+                            requireNonNull(nextKey),
+                            KeyCodec.prefixEnd(new byte[0]),
+                            ShardScanner.DEFAULT_PAGE_BYTES,
+                            ShardMessage.ScanRequest.Access.FORWARD,
+                            null)
+                    .withMaxRowBytes(isNextRowWide ? Integer.MAX_VALUE : MAX_PREFETCHED_ROW_BYTES);
             Cancellable call =
                     inputs.scanner().scan(scan, page -> onPage(page, memory), error -> onError(error, memory));
             request = () -> {

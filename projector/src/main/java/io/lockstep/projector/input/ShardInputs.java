@@ -70,6 +70,7 @@ public final class ShardInputs {
                 changeStreams,
                 new ControllerClient(runtime, lane, cluster),
                 memory.entries(),
+                memory.cuts(),
                 onProgress);
     }
 

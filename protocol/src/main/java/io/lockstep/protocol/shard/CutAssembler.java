@@ -16,12 +16,16 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the change streams of some shards into the changes of one cut after another. Use it on the loop of its streams. */
+/**
+ * Turns the change streams of some shards into the changes of one cut after another. The changes of a prepare entry belong
+ * to the first cut that lists it as committed. Use it on the loop of its streams.
+ */
 public final class CutAssembler {
     /**
      * What the assemblers of one event loop share.
      *
      * @param entryMemory the pool for entries that exceed the window of their stream
+     * @param prepareMemory the pool for prepare entries; those that do not fit are fetched again
      * @param onProgress runs when a cut has been fetched; {@code streams} has its own callback
      */
     public record Context(
@@ -30,6 +34,7 @@ public final class CutAssembler {
             ChangeStreamClient streams,
             ControllerClient controller,
             MemoryPool entryMemory,
+            MemoryPool prepareMemory,
             Runnable onProgress) {}
 
     /** Receives the changes of one cut, in an order that is the same for every assembler of these shards. */
@@ -44,7 +49,11 @@ public final class CutAssembler {
         boolean finish();
     }
 
+    /** Up to this distance, reading on to the next missing prepare entry is cheaper than a new subscription. */
+    private static final int MAX_SKIPPED_ENTRY_COUNT = 1024;
+
     private final Context context;
+    private final PrepareBuffer prepares;
     private final CutIterator cuts;
     private final int[] shardIds;
     private final int shardWindowBytes;
@@ -52,12 +61,18 @@ public final class CutAssembler {
     private @Nullable Cut previousCut;
     private @Nullable Cancellable entryRequest;
     private @Nullable MemoryReservation entryMemory;
+
+    /** Reads the prepare entries of the current shard that {@link #prepares} lacks, such as those before the first cut. */
+    private @Nullable ChangeSubscription prepareSubscription;
+
     private int shardIndex;
+    private int prepareOrdinal;
     private long nextCutNumber;
 
     /** Each shard's stream buffers about {@code shardWindowBytes}. */
     public CutAssembler(Context context, int[] shardIds, long firstCutNumber, int shardWindowBytes) {
         this.context = context;
+        this.prepares = new PrepareBuffer(context.prepareMemory());
         this.cuts = new CutIterator(context.cluster(), context.controller(), context.onProgress());
         this.shardIds = shardIds;
         this.nextCutNumber = firstCutNumber;
@@ -79,9 +94,8 @@ public final class CutAssembler {
             return null;
         }
         for (; shardIndex < shardIds.length; shardIndex++) {
-            int shardId = shardIds[shardIndex];
-            if (cut.index(shardId) > requireNonNull(previousCut).index(shardId)
-                    && !pollEntries(subscriptions.get(shardIndex), cut.index(shardId), sink)) {
+            if (!addLoggedChanges(requireNonNull(previousCut), cut, sink)
+                    || !addCommittedPrepares(previousCut, cut, sink)) {
                 return null;
             }
         }
@@ -96,6 +110,8 @@ public final class CutAssembler {
 
     public void close() {
         subscriptions.forEach(ChangeSubscription::close);
+        closePrepareSubscription();
+        prepares.close();
         releaseEntryMemory();
     }
 
@@ -108,11 +124,17 @@ public final class CutAssembler {
         return previousCut != null;
     }
 
-    /** Returns whether {@code sink} has received all entries up to {@code throughIndex}. */
-    private boolean pollEntries(ChangeSubscription subscription, long throughIndex, Sink sink) {
+    /** Returns whether {@code sink} has received the current shard's entries between the two cuts. */
+    private boolean addLoggedChanges(Cut previous, Cut cut, Sink sink) {
+        int shardId = shardIds[shardIndex];
+        long throughIndex = cut.index(shardId);
+        if (throughIndex == previous.index(shardId) || prepareOrdinal > 0 || prepareSubscription != null) {
+            return true;
+        }
+        ChangeSubscription subscription = subscriptions.get(shardIndex);
         ChangeEntry entry;
         while (sink.acceptsEntry() && (entry = subscription.poll(throughIndex)) != null) {
-            sink.addEntry(entry.payload());
+            routeEntry(shardId, entry, previous, sink);
             releaseEntryMemory();
         }
         if (!sink.acceptsEntry()) {
@@ -124,6 +146,71 @@ public final class CutAssembler {
         }
         releaseEntryMemory();
         return true;
+    }
+
+    private void routeEntry(int shardId, ChangeEntry entry, Cut previous, Sink sink) {
+        byte[] payload = entry.payload();
+        switch (EntryKind.fromPayload(payload)) {
+            case EMPTY, CATALOG_VERSION -> {}
+            case TRANSACTION, SCHEMA_TRANSACTION, COMMIT -> sink.addEntry(payload);
+            case PREPARE -> prepares.offerEntry(new PrepareId(shardId, entry.index()), payload);
+            case RESOLVE -> {
+                long prepareIndex = EntryFormat.decodeResolvedIndex(payload, 0, payload.length);
+                // No cut lists a prepare that has aborted, or that was committed before a forced recovery.
+                if (!previous.hasCommittedPrepare(shardId, prepareIndex)) {
+                    var _ = prepares.removeEntry(new PrepareId(shardId, prepareIndex));
+                    sink.addEntry(payload);
+                }
+            }
+        }
+    }
+
+    /** Their locks exclude every other entry of this cut from their rows, so they can follow those entries. */
+    private boolean addCommittedPrepares(Cut previous, Cut cut, Sink sink) {
+        int shardId = shardIds[shardIndex];
+        long[] indexes = cut.getCommittedPrepares(shardId);
+        for (; prepareOrdinal < indexes.length; prepareOrdinal++) {
+            if (!previous.hasCommittedPrepare(shardId, indexes[prepareOrdinal])) {
+                byte[] payload =
+                        sink.acceptsEntry() ? takePrepare(new PrepareId(shardId, indexes[prepareOrdinal])) : null;
+                if (payload == null) {
+                    return false;
+                }
+                sink.addEntry(payload);
+                releaseEntryMemory();
+            }
+        }
+        prepareOrdinal = 0;
+        closePrepareSubscription();
+        return true;
+    }
+
+    /** Returns null while the entry is being fetched. */
+    private byte @Nullable [] takePrepare(PrepareId id) {
+        byte[] payload = prepares.removeEntry(id);
+        if (payload != null) {
+            return payload;
+        }
+        if (prepareSubscription == null || id.index() - prepareSubscription.receivedIndex() > MAX_SKIPPED_ENTRY_COUNT) {
+            closePrepareSubscription();
+            prepareSubscription = context.streams().subscribe(id.shardId(), id.index() - 1, shardWindowBytes);
+        }
+        ChangeEntry entry;
+        while ((entry = prepareSubscription.poll(id.index())) != null) {
+            if (entry.index() == id.index()) {
+                return entry.payload();
+            }
+            releaseEntryMemory();
+        }
+        requestNextEntry(prepareSubscription);
+        return null;
+    }
+
+    private void closePrepareSubscription() {
+        if (prepareSubscription != null) {
+            prepareSubscription.close();
+            prepareSubscription = null;
+        }
     }
 
     private void requestNextEntry(ChangeSubscription subscription) {

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * catalog version  0x01, version (varint)
  * transaction      0x02, request record (length-prefixed; read only by the shard), change*
  * with DDL         0x03, lock owner id (16) and request record (length-prefixed together), change*
+ * prepare          0x04, details (length-prefixed) and request record (length-prefixed together), change*
+ * commit           0x05, as a prepare
+ * resolve          0x06, index of the prepare (varint, length-prefixed), change*
  * change           flags, storage id (varint), key, [before image], [after image] (each length-prefixed)
  * </pre>
  *
@@ -25,6 +28,31 @@ public final class EntryFormat {
     static final int INDEX_ENTRY = 4;
 
     private static final int OWNER_ID_BYTES = 2 * Long.BYTES;
+
+    /** What precedes the request record in an entry of another kind than {@link EntryKind#TRANSACTION}. */
+    public static final class HeaderPrefix {
+        private final EntryKind kind;
+        private final ByteWriter bytes = new ByteWriter();
+
+        private HeaderPrefix(EntryKind kind) {
+            this.kind = kind;
+        }
+
+        /** {@code ownerId} names the provisional schema changes that the entry commits too. */
+        public static HeaderPrefix ofSchemaTransaction(UUID ownerId) {
+            HeaderPrefix prefix = new HeaderPrefix(EntryKind.SCHEMA_TRANSACTION);
+            prefix.bytes.writeLong(ownerId.getMostSignificantBits());
+            prefix.bytes.writeLong(ownerId.getLeastSignificantBits());
+            return prefix;
+        }
+
+        /** {@code details} belong to a prepare or a commit, and only the shard reads them. */
+        public static HeaderPrefix ofDetails(EntryKind kind, byte[] details) {
+            HeaderPrefix prefix = new HeaderPrefix(kind);
+            prefix.bytes.writeLengthPrefixed(details);
+            return prefix;
+        }
+    }
 
     private EntryFormat() {}
 
@@ -39,40 +67,78 @@ public final class EntryFormat {
         return new ByteReader(payload, 1, payload.length - 1).readVarLong();
     }
 
-    /** {@code schemaOwnerId} names the provisional schema changes that the entry commits too, if there are any. */
     public static void writeTransactionHeader(
-            ByteWriter output, ByteWriter requestRecord, @Nullable UUID schemaOwnerId) {
-        output.writeByte((schemaOwnerId == null ? EntryKind.TRANSACTION : EntryKind.SCHEMA_TRANSACTION).code());
-        output.writeVarInt(computeRecordBytes(requestRecord, schemaOwnerId));
-        if (schemaOwnerId != null) {
-            output.writeLong(schemaOwnerId.getMostSignificantBits());
-            output.writeLong(schemaOwnerId.getLeastSignificantBits());
+            ByteWriter output, ByteWriter requestRecord, @Nullable HeaderPrefix prefix) {
+        output.writeByte((prefix == null ? EntryKind.TRANSACTION : prefix.kind).code());
+        output.writeVarInt(computeRecordBytes(requestRecord, prefix));
+        if (prefix != null) {
+            output.writeBytes(prefix.bytes.array(), 0, prefix.bytes.size());
         }
         output.writeBytes(requestRecord.array(), 0, requestRecord.size());
     }
 
     /** Returns how much {@link #writeTransactionHeader} writes. */
-    public static int computeHeaderBytes(ByteWriter requestRecord, @Nullable UUID schemaOwnerId) {
-        return 1 + computeFieldBytes(computeRecordBytes(requestRecord, schemaOwnerId));
+    public static int computeHeaderBytes(ByteWriter requestRecord, @Nullable HeaderPrefix prefix) {
+        return 1 + computeFieldBytes(computeRecordBytes(requestRecord, prefix));
     }
 
-    /** Returns {@code target} wrapped around the request record of a transaction's payload. */
+    /** Returns {@code target} wrapped around the request record of a payload that answers a request. */
     public static ByteSlice getRequestRecord(byte[] array, int offset, int length, ByteSlice target) {
         ByteReader input = new ByteReader(array, offset + 1, length - 1);
-        int recordLength = input.readVarInt();
-        int skippedBytes = array[offset] == EntryKind.SCHEMA_TRANSACTION.code() ? OWNER_ID_BYTES : 0;
-        return target.wrap(array, input.skip(recordLength) + skippedBytes, recordLength - skippedBytes);
+        int headerLength = input.readVarInt();
+        int endOffset = input.position() + headerLength;
+        input.skip(
+                switch (EntryKind.fromPayload(array, offset, length)) {
+                    case TRANSACTION -> 0;
+                    case SCHEMA_TRANSACTION -> OWNER_ID_BYTES;
+                    case PREPARE, COMMIT -> input.readVarInt();
+                    case EMPTY, CATALOG_VERSION, RESOLVE ->
+                        throw new IllegalArgumentException(
+                                "an entry of kind " + array[offset] + " has no request record");
+                });
+        return target.wrap(array, input.position(), endOffset - input.position());
+    }
+
+    /** Returns the details of a prepare or a commit. */
+    public static byte[] copyDetails(byte[] array, int offset, int length) {
+        return skipToHeader(array, offset, length).readLengthPrefixed();
+    }
+
+    /** Returns the resolve entry for the entry {@code prepareIndex}, whose payload is null if it has aborted. */
+    public static ByteWriter encodeResolve(long prepareIndex, byte @Nullable [] committedPayload) {
+        RowChangeCursor changes = new RowChangeCursor();
+        if (committedPayload != null) {
+            changes.wrapCutEntry(committedPayload);
+        }
+        int changeBytes = changes.endOffset() - changes.nextOffset();
+        int headerBytes = ByteWriter.countVarLongBytes(prepareIndex);
+        ByteWriter output = new ByteWriter(1 + computeFieldBytes(headerBytes) + changeBytes);
+        output.writeByte(EntryKind.RESOLVE.code());
+        output.writeVarInt(headerBytes);
+        output.writeVarLong(prepareIndex);
+        output.writeBytes(changes.bytes(), changes.nextOffset(), changeBytes);
+        return output;
+    }
+
+    /** Returns the index of the prepare entry that an {@link EntryKind#RESOLVE} ends. */
+    public static long decodeResolvedIndex(byte[] array, int offset, int length) {
+        return skipToHeader(array, offset, length).readVarLong();
     }
 
     /** Returns the owner of the schema changes that an {@link EntryKind#SCHEMA_TRANSACTION} commits. */
     public static UUID decodeSchemaOwnerId(byte[] array, int offset, int length) {
-        ByteReader input = new ByteReader(array, offset + 1, length - 1);
-        var _ = input.readVarInt();
+        ByteReader input = skipToHeader(array, offset, length);
         return new UUID(input.readLong(), input.readLong());
     }
 
-    private static int computeRecordBytes(ByteWriter requestRecord, @Nullable UUID schemaOwnerId) {
-        return requestRecord.size() + (schemaOwnerId == null ? 0 : OWNER_ID_BYTES);
+    private static ByteReader skipToHeader(byte[] array, int offset, int length) {
+        ByteReader input = new ByteReader(array, offset + 1, length - 1);
+        var _ = input.readVarInt();
+        return input;
+    }
+
+    private static int computeRecordBytes(ByteWriter requestRecord, @Nullable HeaderPrefix prefix) {
+        return requestRecord.size() + (prefix == null ? 0 : prefix.bytes.size());
     }
 
     /** Appends a change of a table row or, if {@code isIndexEntry}, of an entry in one of the table's local indexes. */

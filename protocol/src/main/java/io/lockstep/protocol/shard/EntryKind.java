@@ -7,7 +7,13 @@ public enum EntryKind {
     CATALOG_VERSION(1),
     TRANSACTION(2),
     /** A transaction that also commits provisional schema changes. */
-    SCHEMA_TRANSACTION(3);
+    SCHEMA_TRANSACTION(3),
+    /** One shard's part of a transaction of several shards. It keeps its locks, and changes no row yet. */
+    PREPARE(4),
+    /** The home shard's part of such a transaction, and the commit point of all its parts. */
+    COMMIT(5),
+    /** Ends a prepare entry, and repeats its changes if the transaction has committed. */
+    RESOLVE(6);
 
     private final byte code;
 
@@ -27,6 +33,9 @@ public enum EntryKind {
             case 1 -> CATALOG_VERSION;
             case 2 -> TRANSACTION;
             case 3 -> SCHEMA_TRANSACTION;
+            case 4 -> PREPARE;
+            case 5 -> COMMIT;
+            case 6 -> RESOLVE;
             default -> throw new IllegalStateException("unknown log entry kind " + array[offset]);
         };
     }
@@ -35,7 +44,15 @@ public enum EntryKind {
     public boolean hasChanges() {
         return switch (this) {
             case EMPTY, CATALOG_VERSION -> false;
-            case TRANSACTION, SCHEMA_TRANSACTION -> true;
+            case TRANSACTION, SCHEMA_TRANSACTION, PREPARE, COMMIT, RESOLVE -> true;
+        };
+    }
+
+    /** Returns whether the shard's rows have the entry's changes from its index on. */
+    public boolean appliesChanges() {
+        return switch (this) {
+            case EMPTY, CATALOG_VERSION, PREPARE -> false;
+            case TRANSACTION, SCHEMA_TRANSACTION, COMMIT, RESOLVE -> true;
         };
     }
 

@@ -15,6 +15,7 @@ public sealed interface Operation {
      * @param keptStatementCount -1 in a transaction's first request; otherwise its later statements are undone first
      * @param shardKeys distinct and ascending, which is the order of locking
      * @param plans the encoded plans of {@code calls}, or none if the node is believed to have them
+     * @param scope present only if a commit has other parts
      */
     record Execute(
             Mode mode,
@@ -23,13 +24,9 @@ public sealed interface Operation {
             List<byte[]> shardKeys,
             List<Call> calls,
             List<byte[]> plans,
-            StatementOptions options)
-            implements Operation {
-
-        Execute withPlans(List<byte[]> encodedPlans) {
-            return new Execute(mode, transactionId, keptStatementCount, shardKeys, calls, encodedPlans, options);
-        }
-    }
+            StatementOptions options,
+            @Nullable CommitScope scope)
+            implements Operation {}
 
     record Rollback(long transactionId) implements Operation {}
 
@@ -52,8 +49,30 @@ public sealed interface Operation {
     /** The results of {@link ShardPlan#listRelatedTables} for one table. {@code after} is empty if it was dropped. */
     record TableReplacement(List<Table> before, List<Table> after) {}
 
-    /** Returns a position that covers every write acknowledged before the request. */
-    record ReadPosition() implements Operation {}
+    /**
+     * Makes a transaction the home of a {@link GlobalTransactionId}, whose nonce is the only value of the result.
+     *
+     * @param isOpen whether the transaction has run statements. Otherwise this starts it, without any lock.
+     */
+    record AssignGlobalId(long transactionId, List<byte[]> shardKeys, boolean isOpen) implements Operation {}
+
+    /** Sent by a coordinator that knows that the transaction will never commit. */
+    record AbortPrepare(GlobalTransactionId globalId) implements Operation {}
+
+    /**
+     * Sent by the shard of {@code prepare} to its home. The result is {@link ShardResult#committed} if that entry has
+     * committed. Otherwise its index is 0 if it still may.
+     *
+     * @param searchAfterIndex after a forced recovery, an index that precedes the commit entry; otherwise null
+     */
+    record QueryOutcome(
+            GlobalTransactionId globalId,
+            PrepareId prepare,
+            boolean abortsIfUndecided,
+            @Nullable Long searchAfterIndex) implements Operation {}
+
+    /** Returns a position that covers every write acknowledged before the request, under {@code shardKeys} if they are present. */
+    record ReadPosition(@Nullable List<byte[]> shardKeys) implements Operation {}
 
     /** Sent by other shards. Returns one row per key: an index at or after the row's insertion, or null if there is no such row. */
     record FindRows(long catalogVersion, List<byte[]> storageKeys) implements Operation {}

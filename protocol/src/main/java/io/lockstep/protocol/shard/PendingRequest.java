@@ -15,6 +15,11 @@ abstract sealed class PendingRequest {
         long transactionId;
         int keptStatementCount = -1;
         List<byte[]> shardKeys = List.of();
+
+        /** Applies only in {@link Operation.Mode#COMMIT}. */
+        @Nullable
+        CommitScope scope;
+
         private @Nullable StatementOptions options;
 
         void setOptions(StatementOptions options) {

@@ -37,7 +37,9 @@ public final class RequestBatchReader extends BatchReader<Operation> {
         List<byte[]> shardKeys = readArrays();
         List<Operation.Call> calls = readCalls();
         List<byte[]> plans = readArrays();
-        return new Operation.Execute(mode, transactionId, keptStatementCount, shardKeys, calls, plans, readOptions());
+        StatementOptions options = readOptions();
+        CommitScope scope = mode == Operation.Mode.COMMIT && input.readBoolean() ? CommitScope.read(input) : null;
+        return new Operation.Execute(mode, transactionId, keptStatementCount, shardKeys, calls, plans, options, scope);
     }
 
     private List<Operation.Call> readCalls() {

@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * request  shard id, term, sequence, sequence - lowest pending sequence, known index, voter term, kind (1), [execute]
  * kind     {@link Operation.Mode#code}, or {@link #OTHER_OPERATION} for the batch's next operation
- * execute  transaction id, kept statement count + 1, count, shard key*, count, call*, count, plan*, options
+ * execute  transaction id, kept statement count + 1, count, shard key*, count, call*, count, plan*, options, [scope]
  * call     flags (1), [plan id (16)], parameters, [rows]
  * options  timestamp (8), has time zone (1), [time zone], wait timeout, lock timeout, count, shared lock*
+ * scope    in a commit: is present (1), [{@link CommitScope}]
  * </pre>
  */
 final class RequestBatchWriter extends BatchWriter<Operation> {
@@ -74,6 +75,12 @@ final class RequestBatchWriter extends BatchWriter<Operation> {
         boolean hasNewPlan = writeCalls(request.statements);
         writeArrays(hasNewPlan || request.sendCount > 1 ? listPlans(request.statements) : List.of());
         writeOptions(request.getOptions());
+        if (request.mode == Operation.Mode.COMMIT) {
+            output.writeBoolean(request.scope != null);
+            if (request.scope != null) {
+                request.scope.write(output);
+            }
+        }
     }
 
     /** Returns whether a statement has a plan that was not sent before. */
@@ -142,16 +149,16 @@ final class RequestBatchWriter extends BatchWriter<Operation> {
 
     private static long estimateBytes(Operation operation) {
         return switch (operation) {
-            case Operation.FindRows find -> {
-                long byteCount = 0;
-                for (byte[] key : find.storageKeys()) {
-                    byteCount += key.length;
-                }
-                yield byteCount;
-            }
+            case Operation.FindRows find -> sumLengths(find.storageKeys());
+            case Operation.ReadPosition(List<byte[]> keys) when keys != null -> sumLengths(keys);
+            case Operation.AssignGlobalId assignment -> sumLengths(assignment.shardKeys());
             case Operation.RenewLeases renewal -> (long) Long.BYTES * renewal.transactionIds().length;
             case Operation.AdoptSchema _ -> MIN_ATTACHMENT_BYTES;
             default -> 0;
         };
+    }
+
+    private static long sumLengths(List<byte[]> arrays) {
+        return arrays.stream().mapToLong(array -> array.length).sum();
     }
 }

@@ -40,16 +40,16 @@ public final class RowChangeCursor {
         return cursor;
     }
 
-    /** Moves before the first change of a payload of any {@link EntryFormat} kind, which may be empty. */
+    /** Moves before the first change that a payload of any kind applies to its shard. A prepare entry applies none. */
     public void wrapEntry(byte[] array, int offset, int length) {
-        if (EntryKind.fromPayload(array, offset, length).hasChanges()) {
+        if (EntryKind.fromPayload(array, offset, length).appliesChanges()) {
             skipHeader(array, offset, length);
         } else {
             wrapChanges(array, offset, 0);
         }
     }
 
-    /** Moves before the first change of a payload that a {@link CutAssembler} has delivered. */
+    /** Like {@link #wrapEntry}, but includes the changes of a committed prepare entry, as from a {@link CutAssembler}. */
     public void wrapCutEntry(byte[] payload) {
         skipHeader(payload, 0, payload.length);
     }

@@ -1,6 +1,7 @@
 package io.lockstep.protocol.shard;
 
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.async.LoopFuture;
@@ -8,6 +9,7 @@ import io.lockstep.storage.KeyCodec;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to shard leaders, and retries them across leader changes without running any twice. Use it on the
@@ -65,9 +67,9 @@ public final class ShardClient {
         return new ShardTransaction(this, shardKeys, waitListener);
     }
 
-    /** Gets an index that covers every write that the shard acknowledged before this call. */
-    public LoopFuture<ShardResult> readPosition(int shardId) {
-        return call(shardId, new Operation.ReadPosition());
+    /** See {@link Operation.ReadPosition}. */
+    public LoopFuture<ShardResult> readPosition(int shardId, @Nullable List<byte[]> shardKeys) {
+        return call(shardId, new Operation.ReadPosition(shardKeys));
     }
 
     /** Sends an operation that names no plan. */
@@ -79,6 +81,10 @@ public final class ShardClient {
         LoopFuture<ShardResult> result = new LoopFuture<>();
         submit(shardId, operation, result::complete);
         return result;
+    }
+
+    Cut getLatestCut() {
+        return cluster.latestCut();
     }
 
     EventLoop loop() {

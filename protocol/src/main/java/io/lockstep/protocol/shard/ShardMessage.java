@@ -2,6 +2,7 @@ package io.lockstep.protocol.shard;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.BulkMessage;
 import io.lockstep.runtime.Message;
@@ -67,6 +68,7 @@ public sealed interface ShardMessage extends Message {
      * Asks any replica for the rows with primary keys in {@code [fromKey, toKey)} as of the committed entry
      * {@code (term, index)}.
      *
+     * @param committedPrepares see {@link Cut#getCommittedPrepares}
      * @param maxBytes the page ends after about this many bytes of stored rows
      * @param fragment the encoded {@link ScanFragment} to compute from the rows, or null to return them as they are stored
      * @param maxRowBytes the page ends before a wider stored row, and fails with 53200 if that would be its first
@@ -75,6 +77,7 @@ public sealed interface ShardMessage extends Message {
             int shardId,
             long term,
             long index,
+            long[] committedPrepares,
             long storageId,
             byte[] fromKey,
             byte[] toKey,
@@ -86,21 +89,41 @@ public sealed interface ShardMessage extends Message {
         public static final int SMALL_PAGE_BYTES = 16 << 10;
 
         public ScanRequest(
+                Cut cut,
                 int shardId,
-                long term,
-                long index,
                 long storageId,
                 byte[] fromKey,
                 byte[] toKey,
                 int maxBytes,
                 Access access,
                 byte @Nullable [] fragment) {
-            this(shardId, term, index, storageId, fromKey, toKey, maxBytes, access, fragment, Integer.MAX_VALUE);
+            this(
+                    shardId,
+                    cut.term(shardId),
+                    cut.index(shardId),
+                    cut.getCommittedPrepares(shardId),
+                    storageId,
+                    fromKey,
+                    toKey,
+                    maxBytes,
+                    access,
+                    fragment,
+                    Integer.MAX_VALUE);
         }
 
         public ScanRequest withMaxRowBytes(int byteCount) {
             return new ScanRequest(
-                    shardId, term, index, storageId, fromKey, toKey, maxBytes, access, fragment, byteCount);
+                    shardId,
+                    term,
+                    index,
+                    committedPrepares,
+                    storageId,
+                    fromKey,
+                    toKey,
+                    maxBytes,
+                    access,
+                    fragment,
+                    byteCount);
         }
 
         /** How to read the range. */
@@ -128,8 +151,8 @@ public sealed interface ShardMessage extends Message {
     /** Refuses a scan, for good if the replica has {@code expired} the position. */
     record ScanRefusal(boolean expired) implements ShardMessage {}
 
-    /** Keeps the positions of a cut, indexed by shard, scannable until released or for {@link #LEASE_NANOS}. */
-    record PinPositions(long holderId, long[] terms, long[] indexes, boolean released) implements ShardMessage {
+    /** Keeps a cut scannable until released or for {@link #LEASE_NANOS}. */
+    record PinPositions(long holderId, Cut cut, boolean released) implements ShardMessage {
         public static final long LEASE_NANOS = SECONDS.toNanos(30);
     }
 

@@ -100,7 +100,7 @@ public final class ShardScanner {
             for (int shardId = 0; shardId < cut.shardCount(); shardId++) {
                 replicas.addAll(ReplicaLocator.listAddresses(cluster, shardId));
             }
-            PinPositions message = new PinPositions(holderId, cut.terms(), cut.indexes(), released);
+            PinPositions message = new PinPositions(holderId, cut, released);
             replicas.forEach(replica -> rpc.endpoint().send(replica, message));
         }
     }

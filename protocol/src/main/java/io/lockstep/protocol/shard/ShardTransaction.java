@@ -1,15 +1,20 @@
 package io.lockstep.protocol.shard;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.Operation.Mode;
 import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction on one shard. Send one request at a time, and do not change its list of statements meanwhile.
@@ -43,6 +48,14 @@ public final class ShardTransaction extends PendingRequest.Execute {
     private boolean leased;
     private boolean finished;
 
+    /** Whether its locks have passed to a prepare entry, whose {@link AtomicCommit} is still running. */
+    private boolean isPrepared;
+
+    /** The transactions that the commit request of this one commits or prepares too. */
+    private List<ShardTransaction> joinedTransactions = List.of();
+
+    private @Nullable ShardResult lastCommitResult;
+
     ShardTransaction(ShardClient client, List<byte[]> shardKeys, LockWaitListener waitListener) {
         this.client = client;
         this.waitListener = waitListener;
@@ -62,6 +75,7 @@ public final class ShardTransaction extends PendingRequest.Execute {
         sent = false;
         lockAcquired = false;
         finished = false;
+        lastCommitResult = null;
     }
 
     public int shardId() {
@@ -74,7 +88,7 @@ public final class ShardTransaction extends PendingRequest.Execute {
         submit(Mode.CONTINUE, statements, options, callback);
     }
 
-    /** Runs the last {@code statements}, if any, and commits unless one fails. */
+    /** Runs the last {@code statements}, if any, and commits unless one fails. An {@link AtomicCommit} can make it prepare. */
     public void commit(
             List<? extends ShardStatement> statements, StatementOptions options, Consumer<ShardResult> callback) {
         submit(Mode.COMMIT, statements, options, callback);
@@ -102,7 +116,7 @@ public final class ShardTransaction extends PendingRequest.Execute {
 
     /** Returns whether a request has ended and left the transaction open. Even a failed one may have left it with locks. */
     public boolean isOpen() {
-        return leased;
+        return leased || isPrepared;
     }
 
     /** Returns the name under which this transaction appears among the blockers of others. */
@@ -126,6 +140,51 @@ public final class ShardTransaction extends PendingRequest.Execute {
             sendRollback();
         }
         finish();
+    }
+
+    /** See {@link Operation.AssignGlobalId}. */
+    LoopFuture<GlobalTransactionId> assignGlobalId() {
+        sent = true;
+        return client.call(shardId, new Operation.AssignGlobalId(transactionId, shardKeys, lockAcquired))
+                .thenApply(result -> {
+                    if (result.error() != null) {
+                        throw new SqlException(result.error());
+                    }
+                    keepOpen();
+                    return new GlobalTransactionId(shardId, (Long) requireNonNull(
+                            result.statements().getFirst().decodeRows().getFirst()[0]));
+                });
+    }
+
+    /** Extends the next commit requests to {@code joined}, which have no request in flight, and to other shards. */
+    void setCommitScope(
+            List<ShardTransaction> joined, @Nullable GlobalTransactionId globalId, List<PrepareId> prepares) {
+        joinedTransactions = joined;
+        lastCommitResult = null;
+        scope = new CommitScope(
+                joined.stream().mapToLong(other -> other.transactionId).toArray(), globalId, prepares);
+    }
+
+    void leaveAtomicCommit() {
+        joinedTransactions = List.of();
+        scope = null;
+        isPrepared = false;
+    }
+
+    /** Requires that the commit request has prepared this transaction. */
+    PrepareId getPrepareId() {
+        checkState(isPrepared, "transaction %s on shard %s has not been prepared", transactionId, shardId);
+        return new PrepareId(shardId, requireNonNull(lastCommitResult).index());
+    }
+
+    /** Returns whether a commit request has committed, or still may. */
+    boolean mayHaveCommitted() {
+        return list != null
+                || (lastCommitResult != null && (lastCommitResult.committed() || hasUnknownOutcome(lastCommitResult)));
+    }
+
+    private static boolean hasUnknownOutcome(ShardResult result) {
+        return result.error() != null && result.error().sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
     }
 
     private void sendRollback() {
@@ -164,8 +223,22 @@ public final class ShardTransaction extends PendingRequest.Execute {
         } else {
             statements = List.of();
             recordResult(result);
-            callback.accept(result);
+            callback.accept(isPreparing() ? hideCommit(result) : result);
         }
+    }
+
+    private boolean isPreparing() {
+        return mode == Mode.COMMIT && scope != null && scope.isPrepareOn(shardId);
+    }
+
+    /** Whatever has become of a prepare entry, the transaction has not committed. */
+    private ShardResult hideCommit(ShardResult result) {
+        SqlError error = hasUnknownOutcome(result)
+                ? new SqlError(
+                        SqlState.CANNOT_CONNECT_NOW,
+                        "shard " + shardId + " did not confirm its part of the transaction")
+                : result.error();
+        return new ShardResult(shardId, result.index(), false, result.statements(), error, result.blockers());
     }
 
     private void recordResult(ShardResult result) {
@@ -173,10 +246,27 @@ public final class ShardTransaction extends PendingRequest.Execute {
         statementCount += result.statements().size();
         // An error with a log index, such as a duplicate key, was derived from the locked rows.
         lockAcquired |= result.error() == null || (result.index() > 0 && !result.isStalePlan());
+        if (mode == Mode.COMMIT && scope != null) {
+            lastCommitResult = result;
+        }
         if (mode == Mode.COMMIT && result.error() == null) {
-            shardKeys = List.of();
-            finish();
-        } else if (finished) {
+            finishCommit(isPreparing());
+            for (int index = 0; index < joinedTransactions.size(); index++) {
+                joinedTransactions.get(index).finishCommit(isPrepared);
+            }
+        } else {
+            keepOpen();
+        }
+    }
+
+    private void finishCommit(boolean isOnlyPrepared) {
+        shardKeys = List.of();
+        isPrepared = isOnlyPrepared;
+        finish();
+    }
+
+    private void keepOpen() {
+        if (finished) {
             // The first rollback may have reached the leader before this request started the transaction.
             sendRollback();
         } else if (!leased) {

@@ -180,16 +180,7 @@ final class TableRowSource implements RowSource {
 
         void requestPage() {
             Cut cut = scans.cut();
-            var message = new ScanRequest(
-                    shardId,
-                    cut.term(shardId),
-                    cut.index(shardId),
-                    storageId,
-                    fromKey,
-                    toKey,
-                    pageBytes,
-                    access,
-                    fragment);
+            var message = new ScanRequest(cut, shardId, storageId, fromKey, toKey, pageBytes, access, fragment);
             int slotCount = message.isSmall() ? 1 : SMALL_PAGES_PER_FULL_PAGE;
             freeSlotCount -= slotCount;
             activeCursors.add(this);

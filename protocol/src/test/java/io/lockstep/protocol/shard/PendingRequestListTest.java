@@ -14,7 +14,7 @@ class PendingRequestListTest {
         TreeMap<Long, PendingRequest> expected = new TreeMap<>();
         Random random = new Random(1);
         for (long sequence = 1; sequence <= 1000; sequence++) {
-            PendingRequest request = new PendingRequest.Control(new Operation.ReadPosition(), _ -> {});
+            PendingRequest request = new PendingRequest.Control(new Operation.ReadPosition(null), _ -> {});
             request.sequence = sequence;
             list.append(request);
             expected.put(sequence, request);

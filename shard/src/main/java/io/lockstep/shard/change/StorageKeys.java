@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * shard id (2 bytes), 0                                  applied position and catalog version
+ * shard id,           0, index (8 bytes)                 payload of an open prepare entry
  * shard id,           1, client id (8 bytes)             recent outcomes of one client
  * shard id,           2, storage id (4 bytes)            marks a table whose rows were deleted
  * shard id,           3, storage id, primary key         table row
@@ -43,6 +44,17 @@ public final class StorageKeys {
 
     public static byte[] forHeader(int shardId) {
         return forKind(shardId, HEADER);
+    }
+
+    public static byte[] forPrepare(int shardId, long index) {
+        return ByteBuffer.allocate(SHARD_PREFIX_BYTES + 1 + Long.BYTES)
+                .put(forHeader(shardId))
+                .putLong(index)
+                .array();
+    }
+
+    public static long getPrepareIndex(byte[] key) {
+        return ByteBuffer.wrap(key).getLong(SHARD_PREFIX_BYTES + 1);
     }
 
     public static byte[] forClients(int shardId) {

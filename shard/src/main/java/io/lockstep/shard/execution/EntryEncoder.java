@@ -7,7 +7,6 @@ import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.shard.change.RowKey;
 import io.lockstep.storage.ByteSlice;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes write sets as log entries, with one net change per key. It reuses its buffers. */
@@ -20,13 +19,13 @@ public final class EntryEncoder {
     private final ByteSlice after = new ByteSlice();
 
     /** Returns the payload, which is valid until the next call. One of {@link LargeArrays#MIN_BYTES} or more fills a new array. */
-    public ByteWriter encode(WriteSet writeSet, ByteWriter requestRecord, @Nullable UUID schemaOwnerId) {
-        int headerBytes = EntryFormat.computeHeaderBytes(requestRecord, schemaOwnerId);
+    public ByteWriter encode(WriteSet writeSet, ByteWriter requestRecord, EntryFormat.@Nullable HeaderPrefix prefix) {
+        int headerBytes = EntryFormat.computeHeaderBytes(requestRecord, prefix);
         smallPayload.reset();
         ByteWriter payload = headerBytes + writeSet.sizeBytes() < LargeArrays.MIN_BYTES
                 ? smallPayload
                 : new ByteWriter(headerBytes + writeSet.computeEntryChangeBytes());
-        EntryFormat.writeTransactionHeader(payload, requestRecord, schemaOwnerId);
+        EntryFormat.writeTransactionHeader(payload, requestRecord, prefix);
         writeNetChanges(writeSet, payload);
         firstWrite.clear();
         laterWrite.clear();

@@ -42,6 +42,7 @@ public final class Execution implements RowTask {
     private Operation.@Nullable Execute operation;
     private List<CompiledPlan> plans = List.of();
     private @Nullable WriteSet writeSet;
+    private List<WriteSet> joinedWriteSets = List.of();
     private long randomSeed;
     private @Nullable RandomGenerator random;
     private int firstStatementIndex;
@@ -52,6 +53,7 @@ public final class Execution implements RowTask {
     private boolean countsBuffers;
     private long requiredBytes;
     private boolean isFinished;
+    private boolean hasOutdatedPrepares;
 
     public Execution(RandomGenerator secretRandom) {
         this.secretRandom = secretRandom;
@@ -81,8 +83,23 @@ public final class Execution implements RowTask {
         setMemoryAllowance(Long.MAX_VALUE, /* includesBuffers= */ false);
     }
 
+    /** Makes a commit request add the writes of {@code writeSets} after its own statements. They must not change meanwhile. */
+    public void joinWriteSets(List<WriteSet> writeSets) {
+        joinedWriteSets = writeSets;
+    }
+
+    /** Sets whether the shard has an open prepare entry from an earlier catalog version. */
+    public void setHasOutdatedPrepares(boolean hasAny) {
+        hasOutdatedPrepares = hasAny;
+    }
+
+    boolean hasOutdatedPrepares() {
+        return hasOutdatedPrepares;
+    }
+
     /** Drops all references to the request. */
     public void clear() {
+        joinedWriteSets = List.of();
         operation = null;
         plans = List.of();
         writeSet = null;
@@ -159,6 +176,10 @@ public final class Execution implements RowTask {
         }
         if (request.mode() == Operation.Mode.COMMIT) {
             checkState(!writeSet().hasOpenStatement(), "commit within a statement");
+            if (!joinedWriteSets.isEmpty()) {
+                writeSet().startStatement();
+                joinedWriteSets.forEach(joined -> writeSet().addWritesOf(joined, shardId));
+            }
             writeSet().prepareCommit();
         }
     }

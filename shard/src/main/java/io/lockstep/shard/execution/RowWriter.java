@@ -125,8 +125,8 @@ final class RowWriter {
     }
 
     /**
-     * Loads the child into the context's {@code relatedRow}, and returns whether this shard should have its parent, but
-     * does not. Other shards are asked after the request has run.
+     * Loads the child into the context's {@code relatedRow}, and returns whether its parent is certainly missing.
+     * If this shard cannot tell, the shard of the parent is asked after the request has run.
      */
     private boolean isParentMissing(int actionIndex) {
         Reference reference = getActions().getReference(actionIndex);
@@ -137,8 +137,15 @@ final class RowWriter {
         int parentShardId = reference.isLocal() ? context.shardId() : context.computeParentShardId(reference, child);
         RowKey parentKey = context.scratchKey;
         reference.computeParentKey(parentShardId, child, parentKey);
-        if (parentShardId == context.shardId()) {
+        if (reference.isLocal() || execution.writeSet().hasWritten(parentKey)) {
             return !context.rows().contains(parentKey);
+        }
+        // No lock covers this parent, so a prepare entry may have inserted it, or deleted it before the foreign key
+        // existed.
+        if (parentShardId == context.shardId()
+                && !execution.hasOutdatedPrepares()
+                && context.rows().contains(parentKey)) {
+            return false;
         }
         execution.remoteReferences().add(execution.results().size(), reference, position, parentKey);
         return false;

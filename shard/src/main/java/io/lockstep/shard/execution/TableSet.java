@@ -15,6 +15,10 @@ public final class TableSet {
         this.ids = ids;
     }
 
+    public int[] copyIds() {
+        return ids.clone();
+    }
+
     public boolean isEmpty() {
         return ids.length == 0;
     }

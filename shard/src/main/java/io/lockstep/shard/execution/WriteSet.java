@@ -128,6 +128,10 @@ public final class WriteSet implements RowReader {
         return previous != null ? previous.startPosition() : getPartStart();
     }
 
+    boolean hasWritten(RowKey key) {
+        return findChange(key) != ChangeBuffer.NOT_FOUND;
+    }
+
     boolean isWrittenByStatement(RowKey key) {
         return findChange(key) >= getStatementStart();
     }
@@ -175,6 +179,20 @@ public final class WriteSet implements RowReader {
         }
         positions.add(changes.add(key, current, value));
         return positions.topLong();
+    }
+
+    /** Repeats the writes of {@code other}, which has other keys. That one is only read, with cursors of this call. */
+    void addWritesOf(WriteSet other, int shardId) {
+        RowChangeCursor write = new RowChangeCursor();
+        RowKey key = new RowKey();
+        ByteSlice before = new ByteSlice();
+        ByteSlice after = new ByteSlice();
+        for (int index = 0; index < other.positions.size(); index++) {
+            other.changes.readChange(other.positions.getLong(index), write);
+            WorkMeter.chargeWork(ChangeBuffer.SORT_UNITS_PER_CHANGE + write.changeLength());
+            key.setToChange(shardId, write);
+            var _ = put(key, write.getBefore(before), write.getAfter(after));
+        }
     }
 
     /** Returns what one write counts against {@link #MAX_BYTES}. */

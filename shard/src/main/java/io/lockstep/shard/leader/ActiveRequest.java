@@ -9,6 +9,8 @@ import io.lockstep.runtime.work.TaskOwner;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A request that a leader has accepted and not yet answered. */
 final class ActiveRequest {
@@ -25,6 +27,10 @@ final class ActiveRequest {
 
     /** Whether {@link #sizeBytes} counts against the admission limit. */
     boolean admitted;
+
+    /** Receives the result of a read in place of the client, if it needs a check by {@link InDoubtReads}. */
+    @Nullable
+    Consumer<ShardResult> resultVerifier;
 
     private final ClientRequests client;
     private final ClientRequests.Slot slot;

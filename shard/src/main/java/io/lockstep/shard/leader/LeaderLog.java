@@ -1,5 +1,7 @@
 package io.lockstep.shard.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.replication.LogPosition;
@@ -72,11 +74,14 @@ final class LeaderLog {
     }
 
     /** Appends a transaction, and returns its index. {@code results} is null if they are too large to keep. */
-    long propose(Transaction transaction, RequestRecord request, @Nullable List<StatementResult> results) {
-        WriteSet writeSet = transaction.writeSet;
+    long propose(
+            WriteSet writeSet,
+            EntryFormat.@Nullable HeaderPrefix prefix,
+            RequestRecord request,
+            @Nullable List<StatementResult> results) {
         services.requestRecord.resetAndTrim();
         request.write(services.requestRecord, results);
-        ByteWriter payload = services.entryEncoder.encode(writeSet, services.requestRecord, transaction.schemaOwnerId);
+        ByteWriter payload = services.entryEncoder.encode(writeSet, services.requestRecord, prefix);
         long index = group.propose(payload.array(), 0, payload.size());
         if (writeSet.sizeBytes() >= MIN_LARGE_PROPOSAL_BYTES) {
             services.writeSets.forceReserve(writeSet.estimateHeapBytes());
@@ -86,6 +91,22 @@ final class LeaderLog {
         writeSet.rollbackTo(0);
         rows.addProposal(index, payload);
         return index;
+    }
+
+    /** Appends the resolve entry of the entry {@code prepareIndex}, which must have been applied if it has committed. */
+    void proposeResolve(long prepareIndex, boolean isCommitted) {
+        ByteWriter payload = EntryFormat.encodeResolve(
+                prepareIndex,
+                isCommitted
+                        ? requireNonNull(state.prepares().findEntry(prepareIndex))
+                                .payload()
+                        : null);
+        long index = group.propose(payload.array(), 0, payload.size());
+        if (payload.size() >= MIN_LARGE_PROPOSAL_BYTES) {
+            services.writeSets.forceReserve(payload.size());
+            largeProposals.add(new LargeProposal(index, payload.size()));
+        }
+        rows.addProposal(index, payload);
     }
 
     /** Makes the last proposal, which has {@code index}, count against the admission of writes until it is applied. */

@@ -47,6 +47,7 @@ public final class LeaderServices {
     final ReadBudget readBudget;
     final PlanCache plans;
     final RetainedResults retainedResults;
+    final ShardClient otherShards;
     final ReferenceChecker references;
     final Counter commitCounter;
     final Counter overloadCounter;
@@ -104,8 +105,8 @@ public final class LeaderServices {
         this.rowCache = new ByteCache(memoryBytes / 6);
         this.keyFilter = new KeyFilter(memoryBytes / 6);
         this.readBudget = new ReadBudget(loop);
-        this.references = new ReferenceChecker(
-                loop, cluster, new ShardClient(runtime, replication.lane(), cluster), memoryBytes / 6);
+        this.otherShards = new ShardClient(runtime, replication.lane(), cluster);
+        this.references = new ReferenceChecker(loop, cluster, otherShards, memoryBytes / 6);
         this.commitCounter = runtime.metrics().counter("lockstep.shard.commits");
         this.overloadCounter = runtime.metrics().counter("lockstep.shard.overload.refusals");
         this.offLoopCounter = runtime.metrics().counter("lockstep.shard.off.loop.requests");
@@ -121,6 +122,11 @@ public final class LeaderServices {
             keyFilter = new KeyFilter(memoryBytes / 6);
             fullFilterCount++;
         }
+    }
+
+    /** Returns a reservation for the open prepare entries of one replica, leader or not. */
+    public MemoryReservation createPrepareReservation() {
+        return openTransactions.createReservation();
     }
 
     Execution takeExecution() {

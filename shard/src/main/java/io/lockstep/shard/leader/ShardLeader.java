@@ -1,6 +1,7 @@
 package io.lockstep.shard.leader;
 
 import io.lockstep.protocol.StuckTaskErrors;
+import io.lockstep.protocol.shard.GlobalTransactionId;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.Request;
@@ -25,6 +26,7 @@ import io.lockstep.storage.ByteSlice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Deduplicates, admits, dispatches and answers the requests for one shard during one period of leadership. */
@@ -37,6 +39,9 @@ public final class ShardLeader {
     private final LeaderLog log;
     private final UncoveredInsertions insertions;
     private final TransactionManager transactions;
+    private final PrepareManager prepares;
+    private final InDoubtReads inDoubtReads;
+    private final OutcomeQueries outcomeQueries;
     private long activeRequestBytes;
 
     public ShardLeader(
@@ -48,9 +53,18 @@ public final class ShardLeader {
         this.responses = responses;
         this.log = new LeaderLog(services, group, state);
         this.insertions = new UncoveredInsertions(services, group, state, log);
-        this.transactions = new TransactionManager(state.shardId(), services, log, this::respond);
+        LockTable locks = new LockTable();
+        this.prepares = new PrepareManager(services, state, log, locks);
+        this.transactions = new TransactionManager(state.shardId(), services, log, locks, prepares, this::respond);
+        this.inDoubtReads = new InDoubtReads(state.shardId(), prepares);
+        this.outcomeQueries = new OutcomeQueries(services.loop, group, state, log, transactions);
         responses.resume(term, group.lastPosition().index());
         services.leaderCount++;
+    }
+
+    /** Takes over the open prepare entries. It must precede the first request. */
+    public void resumePrepares() {
+        prepares.resume();
     }
 
     public long term() {
@@ -136,7 +150,7 @@ public final class ShardLeader {
             request.allowDuplicate();
             services.endpoint.send(request.sender, new ShardMessage.UnknownPlan(state.shardId(), message.sequence()));
         } else if (!answerFromHistory(request) && admit(request)) {
-            dispatch(request, plans);
+            dispatchBesidePrepares(request, plans);
         }
     }
 
@@ -203,6 +217,30 @@ public final class ShardLeader {
         services.addActiveRequestBytes(byteCount);
     }
 
+    private void dispatchBesidePrepares(ActiveRequest request, List<CompiledPlan> plans) {
+        Operation operation = request.message.operation();
+        List<PreparedTransaction> relevant = inDoubtReads.listRelevantPrepares(operation, plans);
+        if (!relevant.isEmpty()) {
+            // Statements must read one state. The other operations need only the commits from before the request.
+            Runnable repetition = operation instanceof Operation.Execute
+                    ? () -> dispatchBesidePrepares(request, plans)
+                    : () -> dispatch(request, plans);
+            request.resultVerifier = result -> inDoubtReads.verifyResult(
+                    operation,
+                    relevant,
+                    result,
+                    verified -> runIfLeading(request, () -> respond(request, verified)),
+                    () -> runIfLeading(request, repetition));
+        }
+        dispatch(request, plans);
+    }
+
+    private void runIfLeading(ActiveRequest request, Runnable task) {
+        if (!log.isClosed()) {
+            services.loop.taskTracker().runForOwner(request.taskOwner, task);
+        }
+    }
+
     private void dispatch(ActiveRequest request, List<CompiledPlan> plans) {
         switch (request.message.operation()) {
             case Operation.Execute execute -> transactions.execute(request, execute, plans);
@@ -211,6 +249,13 @@ public final class ShardLeader {
             case Operation.AttachSchemaChanges attachment -> transactions.attachSchemaChanges(request, attachment);
             case Operation.ResolveSchemaChanges(UUID ownerId) -> resolveSchemaChanges(request, ownerId);
             case Operation.RenewLeases(long[] transactionIds) -> transactions.renewLeases(request, transactionIds);
+            case Operation.AssignGlobalId assignment -> transactions.assignGlobalId(request, assignment);
+            case Operation.AbortPrepare(GlobalTransactionId globalId) -> {
+                prepares.abortPrepare(globalId);
+                respond(request, new ShardResult(state.shardId(), 0, false, List.of(), null));
+            }
+            case Operation.QueryOutcome query ->
+                outcomeQueries.answerQuery(request, query, result -> respond(request, result));
             case Operation.ReadPosition _ -> confirmAndRespond(request, List.of());
             case Operation.FindRows find -> findRows(request, find);
         }
@@ -280,6 +325,13 @@ public final class ShardLeader {
     }
 
     private void respond(ActiveRequest request, ShardResult result) {
+        Consumer<ShardResult> verifier = request.resultVerifier;
+        if (verifier != null) {
+            request.resultVerifier = null;
+            log.onAnswered(request);
+            verifier.accept(result);
+            return;
+        }
         if (request.admitted) {
             request.admitted = false;
             addActiveRequestBytes(-request.sizeBytes);
@@ -308,6 +360,7 @@ public final class ShardLeader {
         log.onTick();
         insertions.discardIfOutdated();
         transactions.onTick();
+        prepares.onTick();
     }
 
     public boolean canDrainTransactions() {
@@ -323,6 +376,7 @@ public final class ShardLeader {
     public void close() {
         log.close();
         transactions.close();
+        prepares.close();
         services.leaderCount--;
         addActiveRequestBytes(-activeRequestBytes);
         responses

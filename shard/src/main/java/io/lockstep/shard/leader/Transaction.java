@@ -3,6 +3,7 @@ package io.lockstep.shard.leader;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.cluster.LockId;
+import io.lockstep.protocol.shard.GlobalTransactionId;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.shard.execution.CompiledPlan;
 import io.lockstep.shard.execution.PlanSchema;
@@ -35,6 +36,10 @@ final class Transaction {
     /** The owner of the provisional schema changes that commit with this transaction. */
     @Nullable
     UUID schemaOwnerId;
+
+    /** Present if this is the home part of a transaction of several shards, which can commit only while this one is open. */
+    @Nullable
+    GlobalTransactionId globalId;
 
     /** Whether statements have run, so that the client could not simply repeat its request to another leader. */
     boolean isInteractive;

@@ -4,14 +4,18 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.cluster.LockId;
+import io.lockstep.protocol.shard.CommitScope;
+import io.lockstep.protocol.shard.GlobalTransactionId;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.Operation.Mode;
 import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.shard.execution.CompiledPlan;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +39,7 @@ final class TransactionManager {
     private static final long DRAIN_RETRY_DELAY_NANOS = SECONDS.toNanos(5);
     private static final long DRAIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
     private static final long DRAIN_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
-    private static final SqlError TRANSACTION_LOST = new SqlError(
+    static final SqlError TRANSACTION_LOST = new SqlError(
             SqlState.SERIALIZATION_FAILURE,
             "the transaction was rolled back because its shard changed leader or lost contact with the node of its session");
 
@@ -45,7 +49,8 @@ final class TransactionManager {
     private final LeaderServices services;
     private final TransactionStep.Context stepContext;
     private final BiConsumer<ActiveRequest, ShardResult> responder;
-    private final LockTable locks = new LockTable();
+    private final LockTable locks;
+    private final Map<GlobalTransactionId, Transaction> undecidedTransactions = new HashMap<>();
     private final Map<LockId.Rows, Transaction> openTransactions = new LinkedHashMap<>();
 
     /** During a drain, the first steps of new interactive transactions. Admission limits their size. */
@@ -54,10 +59,16 @@ final class TransactionManager {
     private long nextDrainNanos;
 
     TransactionManager(
-            int shardId, LeaderServices services, LeaderLog log, BiConsumer<ActiveRequest, ShardResult> responder) {
+            int shardId,
+            LeaderServices services,
+            LeaderLog log,
+            LockTable locks,
+            PrepareManager prepares,
+            BiConsumer<ActiveRequest, ShardResult> responder) {
         this.shardId = shardId;
         this.services = services;
-        this.stepContext = new TransactionStep.Context(shardId, services, log, locks, this, responder);
+        this.locks = locks;
+        this.stepContext = new TransactionStep.Context(shardId, services, log, locks, this, prepares, responder);
         this.responder = responder;
         this.nextDrainNanos = services.loop.nowNanos();
     }
@@ -141,6 +152,57 @@ final class TransactionManager {
                 .forEach(transaction -> abort(transaction, TRANSACTION_LOST));
     }
 
+    void assignGlobalId(ActiveRequest request, Operation.AssignGlobalId assignment) {
+        Transaction transaction = findTransaction(request, assignment.transactionId());
+        if (transaction == null && assignment.isOpen()) {
+            responder.accept(request, ShardResult.ofError(shardId, TRANSACTION_LOST));
+            return;
+        }
+        if (transaction == null && deferredStarts != null) {
+            deferredStarts.add(() -> assignGlobalId(request, assignment));
+            return;
+        }
+        if (transaction == null) {
+            transaction = new Transaction(
+                    new LockId.Rows(request.message.clientId(), assignment.transactionId()), services.takeWriteSet());
+            register(transaction, assignment.shardKeys());
+        }
+        if (transaction.globalId == null) {
+            transaction.globalId =
+                    new GlobalTransactionId(shardId, services.loop.random().nextLong());
+            transaction.isInteractive = true;
+            undecidedTransactions.put(transaction.globalId, transaction);
+        }
+        StatementResult nonce = StatementResult.ofRows(List.<Object[]>of(new Object[] {transaction.globalId.nonce()}));
+        responder.accept(request, new ShardResult(shardId, 0, false, List.of(nonce), null));
+    }
+
+    /** Returns whether this leader may still append the commit entry of {@code globalId}. No other leader ever does. */
+    boolean isUndecided(GlobalTransactionId globalId) {
+        return undecidedTransactions.containsKey(globalId);
+    }
+
+    void abortIfUndecided(GlobalTransactionId globalId) {
+        Transaction transaction = undecidedTransactions.get(globalId);
+        if (transaction != null) {
+            abort(transaction, ShardResult.SCHEMA_CHANGED);
+        }
+    }
+
+    /** Returns the transactions that {@code scope} joins to the commit of {@code request}, or null if one cannot commit. */
+    @Nullable
+    List<Transaction> findJoinedTransactions(ActiveRequest request, CommitScope scope) {
+        List<Transaction> joined = new ArrayList<>();
+        for (long transactionId : scope.joinedTransactionIds()) {
+            Transaction transaction = findTransaction(request, transactionId);
+            if (transaction == null || transaction.runningStep != null || transaction.writeSet.hasOpenStatement()) {
+                return null;
+            }
+            joined.add(transaction);
+        }
+        return joined;
+    }
+
     void rollback(ActiveRequest request, long transactionId) {
         Transaction transaction = findTransaction(request, transactionId);
         if (transaction != null) {
@@ -166,7 +228,9 @@ final class TransactionManager {
                 continue;
             }
             if (++transaction.ticksSinceRenewal
-                    > (locks.isContended(transaction.getClaim()) ? CONTENDED_LEASE_TICKS : LEASE_TICKS)) {
+                    > (transaction.globalId != null || locks.isContended(transaction.getClaim())
+                            ? CONTENDED_LEASE_TICKS
+                            : LEASE_TICKS)) {
                 end(transaction);
             } else if (++transaction.idleTickCount > ABANDONED_WAIT_TICKS) {
                 locks.cancelWait(transaction.getClaim());
@@ -180,28 +244,44 @@ final class TransactionManager {
     }
 
     private void abort(Transaction transaction, SqlError error) {
-        if (transaction.runningStep != null) {
-            transaction.runningStep.fail(error);
+        TransactionStep step = transaction.runningStep;
+        if (step == null) {
+            end(transaction);
+        } else {
+            step.abort(error);
         }
-        end(transaction);
     }
 
     void register(Transaction transaction, Operation.Execute operation) {
         if (!transaction.isRegistered()) {
-            transaction.claim = new LockClaim(transaction.id, operation.shardKeys());
-            transaction.claim.sharedLocks =
-                    Objects.requireNonNullElse(operation.options().sharedLocks(), List.of());
-            transaction.startNanos = services.loop.nowNanos();
-            openTransactions.put(transaction.id, transaction);
+            register(transaction, operation.shardKeys());
         }
+        transaction.getClaim().sharedLocks =
+                Objects.requireNonNullElse(operation.options().sharedLocks(), transaction.getClaim().sharedLocks);
+    }
+
+    private void register(Transaction transaction, List<byte[]> shardKeys) {
+        transaction.claim = new LockClaim(transaction.id, shardKeys);
+        transaction.startNanos = services.loop.nowNanos();
+        openTransactions.put(transaction.id, transaction);
     }
 
     void end(Transaction transaction) {
+        unregister(transaction);
+        if (transaction.isRegistered()) {
+            locks.release(transaction.getClaim());
+        }
+    }
+
+    /** Like {@link #end}, but leaves the locks to the caller. */
+    void unregister(Transaction transaction) {
         transaction.runningStep = null;
         if (transaction.isRegistered()) {
             openTransactions.remove(transaction.id);
             setReservedBytes(transaction, 0);
-            locks.release(transaction.getClaim());
+        }
+        if (transaction.globalId != null) {
+            undecidedTransactions.remove(transaction.globalId);
         }
     }
 

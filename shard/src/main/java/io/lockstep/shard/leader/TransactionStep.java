@@ -1,9 +1,13 @@
 package io.lockstep.shard.leader;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Lists;
+import io.lockstep.protocol.shard.CommitScope;
+import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.Operation.Mode;
 import io.lockstep.protocol.shard.ShardMessage;
@@ -16,11 +20,14 @@ import io.lockstep.shard.execution.CompiledPlan;
 import io.lockstep.shard.execution.Execution;
 import io.lockstep.shard.execution.RemoteReference;
 import io.lockstep.shard.execution.TableSet;
+import io.lockstep.shard.state.CommitRecord;
+import io.lockstep.shard.state.PrepareRecord;
 import io.lockstep.shard.state.RequestRecord;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +58,7 @@ final class TransactionStep {
             LeaderLog log,
             LockTable locks,
             TransactionManager transactions,
+            PrepareManager prepares,
             BiConsumer<ActiveRequest, ShardResult> responder) {}
 
     private final Context context;
@@ -58,6 +66,10 @@ final class TransactionStep {
     private final Operation.Execute operation;
     private final List<CompiledPlan> plans;
     private final Transaction transaction;
+
+    /** The other transactions whose changes and locks the commit includes, from when this step has its own locks. */
+    private List<Transaction> joinedTransactions = List.of();
+
     private Cancellable lockTimer = Cancellable.NONE;
 
     TransactionStep(
@@ -129,10 +141,36 @@ final class TransactionStep {
         }
     }
 
-    /** Answers the request of a transaction that is being aborted. */
-    void fail(SqlError error) {
+    /** Answers the request, and ends the transactions of this step. */
+    void abort(SqlError error) {
         lockTimer.cancel();
         respond(ShardResult.ofError(context.shardId, error));
+        endTransactions();
+    }
+
+    private void endTransactions() {
+        context.transactions.end(transaction);
+        for (int index = 0; index < joinedTransactions.size(); index++) {
+            context.transactions.end(joinedTransactions.get(index));
+        }
+    }
+
+    /** Returns false if a part of the commit has been lost. */
+    private boolean tryJoinTransactions(CommitScope scope) {
+        List<Transaction> joined = context.transactions.findJoinedTransactions(request, scope);
+        if (joined == null
+                || (scope.globalId() != null
+                        && !isPrepare()
+                        && !scope.globalId().equals(transaction.globalId))) {
+            return false;
+        }
+        joinedTransactions = joined;
+        joined.forEach(other -> other.runningStep = this);
+        return true;
+    }
+
+    private boolean isPrepare() {
+        return operation.scope() != null && operation.scope().isPrepareOn(context.shardId);
     }
 
     /** Runs within the task of the request that released the locks. */
@@ -142,6 +180,10 @@ final class TransactionStep {
 
     private void runStatements() {
         lockTimer.cancel();
+        if (operation.scope() != null && !tryJoinTransactions(operation.scope())) {
+            abort(TransactionManager.TRANSACTION_LOST);
+            return;
+        }
 
         for (CompiledPlan plan : plans) {
             context.log.advanceCatalog(plan.catalogVersion());
@@ -154,6 +196,11 @@ final class TransactionStep {
                 plans,
                 transaction.writeSet,
                 context.services.loop.random().nextLong());
+        execution.setHasOutdatedPrepares(context.prepares.hasOutdatedPrepares());
+        if (!joinedTransactions.isEmpty()) {
+            execution.joinWriteSets(
+                    joinedTransactions.stream().map(other -> other.writeSet).toList());
+        }
         if (context.services.isDiskAlmostFull(context.shardId) && plans.stream().anyMatch(CompiledPlan::mayAddData)) {
             finish(execution, DISK_FULL);
         } else if (areValid(plans)) {
@@ -232,13 +279,22 @@ final class TransactionStep {
                     writtenVersion,
                     context.services.cluster.storedCatalogVersion()::requireVersion,
                     context.services.loop.nowNanos());
-        } else if (transaction.isSchemaValidAt(version, catalog)) {
+        } else if (areSchemasValidAt(version, catalog)) {
             finish(execution, areValid(plans) ? null : ShardResult.STALE_PLAN);
         } else if (catalog.version() < version) {
             awaitCatalog(execution, version, this::hasReceivedCatalog, context.services.loop.nowNanos());
         } else {
             finish(execution, ShardResult.SCHEMA_CHANGED);
         }
+    }
+
+    private boolean areSchemasValidAt(long version, Catalog catalog) {
+        for (int index = 0; index < joinedTransactions.size(); index++) {
+            if (!joinedTransactions.get(index).isSchemaValidAt(version, catalog)) {
+                return false;
+            }
+        }
+        return transaction.isSchemaValidAt(version, catalog);
     }
 
     /** Returns the catalog version that the node must have stored before the changes of this step may enter the log. */
@@ -259,12 +315,13 @@ final class TransactionStep {
 
     /** Ends the step. A {@code schemaError} undoes all its statements. */
     private void finish(Execution execution, @Nullable SqlError schemaError) {
-        if (operation.mode() == Mode.CONTINUE || schemaError != null || execution.error() != null) {
+        boolean keepsChanges = operation.mode() == Mode.CONTINUE || isPrepare();
+        if (keepsChanges || schemaError != null || execution.error() != null) {
             acquireDeferredLocks();
         }
         if (schemaError != null) {
             execution.failAt(0, schemaError);
-        } else if (operation.mode() == Mode.CONTINUE && !context.transactions.reserveMemory(transaction)) {
+        } else if (keepsChanges && joinedTransactions.isEmpty() && !context.transactions.reserveMemory(transaction)) {
             execution.failAt(
                     0,
                     new SqlError(
@@ -275,16 +332,24 @@ final class TransactionStep {
         SqlError error = execution.error();
         context.services.recycleExecution(execution);
         boolean commits = operation.mode() == Mode.COMMIT && error == null;
-        if (commits && (!transaction.writeSet.isEmpty() || transaction.schemaOwnerId != null)) {
-            propose(results);
+        if (commits && isPrepare()) {
+            prepare(results);
+            return;
+        }
+        EntryFormat.HeaderPrefix prefix = commits ? createCommitPrefix() : null;
+        if (commits && (!transaction.writeSet.isEmpty() || prefix != null)) {
+            var _ = propose(prefix, results);
         } else {
             context.log.confirm(
                     request, index -> respond(new ShardResult(context.shardId, index, false, results, error)));
         }
         if (commits || operation.mode() == Mode.READ) {
             context.services.recycleWriteSet(transaction.writeSet);
-            context.transactions.end(transaction);
-        } else if (schemaError == null) {
+            endTransactions();
+            return;
+        }
+        joinedTransactions.forEach(other -> other.becomeIdle(List.of()));
+        if (schemaError == null) {
             transaction.becomeIdle(plans);
         } else {
             // The new plans may need more tables, or wait for the session that changed the schema and needs these
@@ -313,17 +378,44 @@ final class TransactionStep {
         }
     }
 
-    private void propose(List<StatementResult> results) {
+    private EntryFormat.@Nullable HeaderPrefix createCommitPrefix() {
+        CommitScope scope = operation.scope();
+        UUID schemaOwnerId = transaction.schemaOwnerId;
+        if (scope != null && scope.globalId() != null) {
+            long historyNumber = context.services.cluster.latestCut().getHistoryNumber();
+            return new CommitRecord(scope.globalId().nonce(), historyNumber, scope.prepares(), schemaOwnerId)
+                    .toHeaderPrefix();
+        }
+        return schemaOwnerId == null ? null : EntryFormat.HeaderPrefix.ofSchemaTransaction(schemaOwnerId);
+    }
+
+    /** Passes the locks of the transactions to their prepare entry. */
+    private void prepare(List<StatementResult> results) {
+        List<Transaction> parts = Lists.asList(transaction, joinedTransactions.toArray(Transaction[]::new));
+        List<LockClaim> claims = parts.stream().map(Transaction::getClaim).toList();
+        PrepareRecord record = context.prepares.createRecord(
+                requireNonNull(requireNonNull(operation.scope()).globalId()), claims);
+        context.prepares.addPrepare(propose(record.toHeaderPrefix(), results), record, claims);
+        context.services.recycleWriteSet(transaction.writeSet);
+        parts.forEach(context.transactions::unregister);
+        claims.forEach(context.locks::cancelWait);
+    }
+
+    private long propose(EntryFormat.@Nullable HeaderPrefix prefix, List<StatementResult> results) {
         ShardMessage.Request message = request.message;
         long index = context.log.propose(
-                transaction,
+                transaction.writeSet,
+                prefix,
                 new RequestRecord(message.clientId(), message.sequence(), message.lowestPendingSequence()),
                 ActiveRequest.isKeptForRetry(results) ? results : null);
         context.log.chargeProposal(index, request);
         context.log.awaitCommit(index, () -> {
-            context.services.commitCounter.increment();
+            if (!isPrepare()) {
+                context.services.commitCounter.increment();
+            }
             respond(new ShardResult(context.shardId, index, true, results, null));
         });
+        return index;
     }
 
     private boolean areValid(List<CompiledPlan> checkedPlans) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's rows at one index: a snapshot of the store, plus the changes up to that index that it may lack, plus the before
- * images of the later entries that it may have.
+ * images of the later entries that it may have, plus the changes of the committed prepare entries.
  */
 final class PinnedState {
     private static final int LOG_READ_BYTES = 1 << 20;
@@ -38,6 +38,7 @@ final class PinnedState {
     private final ShardStore store;
     private final UndoBudget budget;
     private final UndoReadQueue<PinnedState> reads;
+    private List<ChangeView> preparedChanges;
     /** Oldest first. Written only before {@link #ready} is set. */
     private final List<ChangeView> changes = new ArrayList<>();
 
@@ -51,7 +52,13 @@ final class PinnedState {
     private boolean closed;
     private long lastUseNanos;
 
-    PinnedState(EventLoop loop, ShardStore store, UndoBudget budget, UndoReadQueue<PinnedState> reads) {
+    PinnedState(
+            EventLoop loop,
+            ShardStore store,
+            UndoBudget budget,
+            UndoReadQueue<PinnedState> reads,
+            List<ChangeView> preparedChanges) {
+        this.preparedChanges = preparedChanges;
         this.loop = loop;
         this.store = store;
         this.budget = budget;
@@ -84,7 +91,13 @@ final class PinnedState {
         }
         if (fromIndex > toIndex) {
             changes.add(images.createView());
+            changes.addAll(preparedChanges);
             ready = true;
+            budget.charge(
+                    this,
+                    preparedChanges.stream()
+                            .mapToLong(ChangeView::estimateDetachedBytes)
+                            .sum());
             runDeferredScans();
             return;
         }
@@ -195,6 +208,7 @@ final class PinnedState {
 
     void close() {
         closed = true;
+        preparedChanges = List.of();
         budget.release(this);
         reads.cancel(this);
         runDeferredScans();

@@ -7,6 +7,7 @@ import io.lockstep.shard.change.ChangeView;
 import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.ShardStore;
 import io.lockstep.storage.StateSnapshot;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -28,11 +29,13 @@ final class RecentPageReader {
      * Starts a read at an index that {@code state} has applied, or returns false if it needs a pinned state. So do the
      * results {@link PageReader#STARTS_WITH_WIDE_ROW} and {@link PageReader#EXCEEDS_WORK_BUDGET}.
      */
-    boolean tryScan(AppliedState state, ScanRequest request, Consumer<Message> responder) {
+    boolean tryScan(
+            AppliedState state, ScanRequest request, List<ChangeView> preparedChanges, Consumer<Message> responder) {
         if (!request.isSmall() || request.index() < state.capturedIndex() || runningReadCount == MAX_RUNNING_READS) {
             return false;
         }
-        List<ChangeView> changes = state.unwrittenChanges().listViewsThrough(request.index());
+        List<ChangeView> changes = new ArrayList<>(state.unwrittenChanges().listViewsThrough(request.index()));
+        changes.addAll(preparedChanges);
         // Without writes, one pinned state serves many queries.
         if (changes.isEmpty()) {
             return false;

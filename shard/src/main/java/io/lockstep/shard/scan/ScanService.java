@@ -3,6 +3,8 @@ package io.lockstep.shard.scan;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Longs;
+import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ScanPage;
 import io.lockstep.protocol.shard.ShardMessage.PinPositions;
 import io.lockstep.protocol.shard.ShardMessage.ScanRefusal;
@@ -11,15 +13,17 @@ import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
+import io.lockstep.shard.change.ChangeView;
 import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.ShardStore;
 import io.lockstep.shard.state.StateWriter;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves one replica's tables as of committed positions, and caches the pinned states between pages. */
 public final class ScanService {
@@ -28,6 +32,13 @@ public final class ScanService {
     private static final long APPLY_POLL_NANOS = MILLISECONDS.toNanos(1);
     private static final int MAX_APPLY_POLL_COUNT = 20;
 
+    /** What determines the shard's rows at a cut. */
+    private record PinKey(long index, List<Long> committedPrepares) {
+        PinKey(long index, long[] committedPrepares) {
+            this(index, Longs.asList(committedPrepares));
+        }
+    }
+
     private final EventLoop loop;
     private final ShardStore store;
     private final StateWriter writer;
@@ -35,7 +46,7 @@ public final class ScanService {
     private final ReplicatedGroup group;
     private final Supplier<AppliedState> state;
     private final RecentPageReader recentPages;
-    private final Map<Long, PinnedState> pinsByIndex = new TreeMap<>();
+    private final Map<PinKey, PinnedState> pins = new LinkedHashMap<>();
     private final UndoReadQueue<PinnedState> undoReads = new UndoReadQueue<>();
     private boolean closed;
 
@@ -68,31 +79,53 @@ public final class ScanService {
     }
 
     private void scanApplied(ScanRequest request, Consumer<Message> responder) {
+        PinKey key = new PinKey(request.index(), request.committedPrepares());
+        PinnedState pin = findOpenPin(key);
+        if (pin != null) {
+            pin.scan(request, responder);
+            return;
+        }
+        PreparedChanges.loadChanges(state.get(), group, request.committedPrepares(), prepared -> {
+            if (prepared == null || !isReadableAt(key.index())) {
+                responder.accept(new ScanRefusal(prepared == null));
+            } else {
+                scanUnpinned(request, key, prepared, responder);
+            }
+        });
+    }
+
+    private void scanUnpinned(ScanRequest request, PinKey key, List<ChangeView> prepared, Consumer<Message> responder) {
         Consumer<Message> onRecentPage = page -> {
             if (!page.equals(PageReader.STARTS_WITH_WIDE_ROW) && !page.equals(PageReader.EXCEEDS_WORK_BUDGET)) {
                 responder.accept(page);
-            } else if (closed || !isReadableAt(request.index())) {
+            } else if (!isReadableAt(request.index())) {
                 responder.accept(new ScanRefusal(false));
             } else {
-                getOrLoadPin(request.index()).scan(request, responder);
+                getOrLoadPin(key, prepared).scan(request, responder);
             }
         };
-        if (pinsByIndex.containsKey(request.index()) || !recentPages.tryScan(state.get(), request, onRecentPage)) {
-            getOrLoadPin(request.index()).scan(request, responder);
+        if (!recentPages.tryScan(state.get(), request, prepared, onRecentPage)) {
+            getOrLoadPin(key, prepared).scan(request, responder);
         }
     }
 
     public void pin(PinPositions request) {
         int shardId = state.get().shardId();
-        LogPosition position = new LogPosition(request.terms()[shardId], request.indexes()[shardId]);
-        if (request.released()) {
-            Optional.ofNullable(pinsByIndex.get(position.index())).ifPresent(pin -> pin.release(request.holderId()));
-        } else if (position.index() > 0) {
-            awaitApplied(
-                    position,
-                    MAX_APPLY_POLL_COUNT,
-                    () -> getOrLoadPin(position.index()).hold(request.holderId()),
-                    () -> {});
+        Cut cut = request.cut();
+        PinKey key = new PinKey(cut.index(shardId), cut.getCommittedPrepares(shardId));
+        PinnedState pin = findOpenPin(key);
+        if (pin != null && request.released()) {
+            pin.release(request.holderId());
+        } else if (pin != null) {
+            pin.hold(request.holderId());
+        } else if (!request.released() && key.index() > 0) {
+            Runnable loadPin = () ->
+                    PreparedChanges.loadChanges(state.get(), group, cut.getCommittedPrepares(shardId), prepared -> {
+                        if (prepared != null && isReadableAt(key.index())) {
+                            getOrLoadPin(key, prepared).hold(request.holderId());
+                        }
+                    });
+            awaitApplied(new LogPosition(cut.term(shardId), key.index()), MAX_APPLY_POLL_COUNT, loadPin, () -> {});
         }
     }
 
@@ -114,39 +147,45 @@ public final class ScanService {
 
     /** Rows that await their deletion may belong to an index after {@code index}. */
     private boolean isReadableAt(long index) {
-        return state.get().appliedIndex() >= index
+        return !closed
+                && state.get().appliedIndex() >= index
                 && !writer.isDeletingShard(state.get().shardId());
     }
 
-    private PinnedState getOrLoadPin(long index) {
-        PinnedState pin = pinsByIndex.get(index);
-        if (pin == null || pin.isClosed()) {
-            pinsByIndex.values().removeIf(PinnedState::isClosed);
-            if (pinsByIndex.size() >= MAX_PIN_COUNT) {
-                pinsByIndex.values().stream()
+    private @Nullable PinnedState findOpenPin(PinKey key) {
+        PinnedState pin = pins.get(key);
+        return pin == null || pin.isClosed() ? null : pin;
+    }
+
+    private PinnedState getOrLoadPin(PinKey key, List<ChangeView> prepared) {
+        PinnedState pin = findOpenPin(key);
+        if (pin == null) {
+            pins.values().removeIf(PinnedState::isClosed);
+            if (pins.size() >= MAX_PIN_COUNT) {
+                pins.values().stream()
                         .filter(PinnedState::isIdle)
                         .min(Comparator.comparing(PinnedState::isHeld).thenComparingLong(PinnedState::lastUseNanos))
                         .ifPresent(PinnedState::close);
             }
-            pin = new PinnedState(loop, store, budget, undoReads);
-            pinsByIndex.put(index, pin);
-            pin.load(index, state.get(), group, writer);
+            pin = new PinnedState(loop, store, budget, undoReads, prepared);
+            pins.put(key, pin);
+            pin.load(key.index(), state.get(), group, writer);
         }
 
         return pin;
     }
 
     public void removeExpiredPins() {
-        for (PinnedState pin : pinsByIndex.values()) {
+        for (PinnedState pin : pins.values()) {
             if (pin.isIdle() && !pin.isHeld() && loop.nowNanos() - pin.lastUseNanos() > UNUSED_TIMEOUT_NANOS) {
                 pin.close();
             }
         }
-        pinsByIndex.values().removeIf(PinnedState::isClosed);
+        pins.values().removeIf(PinnedState::isClosed);
     }
 
     public void close() {
         closed = true;
-        pinsByIndex.values().forEach(PinnedState::close);
+        pins.values().forEach(PinnedState::close);
     }
 }

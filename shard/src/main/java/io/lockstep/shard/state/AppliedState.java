@@ -2,6 +2,8 @@ package io.lockstep.shard.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.PrepareStatus;
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.protocol.shard.EntryKind;
 import io.lockstep.protocol.shard.RowChangeCursor;
@@ -37,7 +39,8 @@ public final class AppliedState {
             LogPosition appliedPosition,
             long catalogVersion,
             long forgottenThroughIndex,
-            @Nullable UUID lastSchemaOwnerId) {}
+            @Nullable UUID lastSchemaOwnerId,
+            @Nullable List<CommitRecords.Entry> commits) {}
 
     /**
      * The changes up to {@code throughIndex} that the store lacks. Immutable.
@@ -68,6 +71,8 @@ public final class AppliedState {
     private final int shardId;
     private final RequestHistory history;
     private final UnwrittenChanges unwrittenChanges;
+    private final OpenPrepares prepares = new OpenPrepares();
+    private final CommitRecords commits = new CommitRecords();
     private final ByteSlice requestRecord = new ByteSlice();
     private long appliedTerm;
     private long appliedIndex;
@@ -108,6 +113,10 @@ public final class AppliedState {
                 header.appliedPosition(),
                 header.catalogVersion());
         state.lastSchemaOwnerId = header.lastSchemaOwnerId();
+        state.prepares.load(store, shardId);
+        if (header.commits() != null) {
+            header.commits().forEach(state.commits::addEntry);
+        }
         return state;
     }
 
@@ -146,6 +155,28 @@ public final class AppliedState {
         return lastSchemaOwnerId;
     }
 
+    /** Returns the catalog version from which on no later change of the rows was made under an earlier one. */
+    public long getSettledCatalogVersion() {
+        return prepares.isEmpty()
+                ? catalogVersion
+                : prepares.listEntries().getFirst().record().catalogVersion();
+    }
+
+    public OpenPrepares prepares() {
+        return prepares;
+    }
+
+    public CommitRecords commits() {
+        return commits;
+    }
+
+    /** Returns what must accompany a report of the applied position. {@code cut} is any cut of the current history. */
+    public PrepareStatus createPrepareStatus(Cut cut) {
+        return prepares.isEmpty() && commits.isEmpty()
+                ? PrepareStatus.NONE
+                : new PrepareStatus(prepares.listIndexes(), commits.listUncoveredDecisions(shardId, cut));
+    }
+
     public RequestHistory history() {
         return history;
     }
@@ -170,6 +201,18 @@ public final class AppliedState {
                 recordRequest(entry);
                 lastSchemaOwnerId = EntryFormat.decodeSchemaOwnerId(entry.array(), entry.offset(), entry.length());
             }
+            case PREPARE -> {
+                recordRequest(entry);
+                prepares.addEntry(appliedIndex, entry.toPayload());
+            }
+            case COMMIT -> {
+                recordRequest(entry);
+                CommitRecord record = CommitRecord.fromPayload(entry.array(), entry.offset(), entry.length());
+                commits.addEntry(new CommitRecords.Entry(appliedIndex, record));
+                lastSchemaOwnerId = record.schemaOwnerId() == null ? lastSchemaOwnerId : record.schemaOwnerId();
+            }
+            case RESOLVE ->
+                prepares.removeEntry(EntryFormat.decodeResolvedIndex(entry.array(), entry.offset(), entry.length()));
         }
     }
 
@@ -192,9 +235,15 @@ public final class AppliedState {
     Delta captureDelta() {
         NavigableMap<byte[], byte @Nullable []> metadata = new TreeMap<>(Arrays::compareUnsigned);
         Header header = new Header(
-                FORMAT_VERSION, appliedPosition(), catalogVersion, history.forgottenThroughIndex(), lastSchemaOwnerId);
+                FORMAT_VERSION,
+                appliedPosition(),
+                catalogVersion,
+                history.forgottenThroughIndex(),
+                lastSchemaOwnerId,
+                commits.copyEntries());
         metadata.put(StorageKeys.forHeader(shardId), HEADER_CODEC.encode(header));
         history.drainChanges(shardId, metadata);
+        prepares.drainChanges(shardId, metadata);
         unwrittenChanges.sealThrough(appliedIndex);
         Delta delta =
                 new Delta(shardId, appliedIndex, metadata, unwrittenChanges.listViews(capturedIndex, appliedIndex));

@@ -58,12 +58,14 @@ class ScanServiceTest {
                 SHARD_ID,
                 noOp.term(),
                 noOp.index(),
+                new long[0],
                 STORAGE_ID,
                 KeyRange.ALL.start(),
                 KeyRange.ALL.end(),
                 ScanRequest.SMALL_PAGE_BYTES,
                 ScanRequest.Access.FORWARD,
-                null);
+                null,
+                Integer.MAX_VALUE);
 
         List<Message> responses = new ArrayList<>();
         loop.execute(() -> {

@@ -14,6 +14,7 @@ final class CutSequencer {
     private final long[] terms;
     private final long[] indexes;
     private final long[] catalogVersions;
+    private final CommittedPrepares prepares;
     private Cut latestCut;
     private long nextCutNanos;
     private boolean uncoveredCommits;
@@ -24,6 +25,7 @@ final class CutSequencer {
         this.terms = latestCut.terms().clone();
         this.indexes = latestCut.indexes().clone();
         this.catalogVersions = new long[latestCut.shardCount()];
+        this.prepares = new CommittedPrepares(latestCut);
         this.nextCutNanos = loop.nowNanos();
     }
 
@@ -36,6 +38,7 @@ final class CutSequencer {
         int shardId = commit.shardId();
         catalogVersions[shardId] = Math.max(catalogVersions[shardId], commit.catalogVersion());
         if (commit.index() > indexes[shardId]) {
+            prepares.advanceShard(shardId, indexes[shardId], commit.prepares());
             terms[shardId] = commit.term();
             indexes[shardId] = commit.index();
             uncoveredCommits = true;
@@ -62,7 +65,8 @@ final class CutSequencer {
                 metadata.catalog().version(),
                 loop.wallClockMicros(),
                 terms.clone(),
-                indexes.clone());
+                indexes.clone(),
+                prepares.toArrays());
         uncoveredCommits = false;
         long intervalNanos =
                 metadata.getPacingPolicy().computeCutIntervalNanos(latestCut.countEntries() - previous.countEntries());

@@ -55,11 +55,18 @@ final class FeatureScenario {
         workloadFactories = drawWorkloadFactories();
     }
 
-    ScenarioRunner.Result run() {
+    ScenarioRunner.Result run() { return run(workloadFactories); }
+
+/** Runs {@link TransferWorkload}, in half of the seeds beside one other workload. */
+ScenarioRunner.Result runTransfers() {
+return run(simulation.drawBoolean(0.5) ? List.of(TransferWorkload::new) : List.of(TransferWorkload::new, workloadFactories.getFirst()));
+}
+
+private ScenarioRunner.Result run(List<Function<WorkloadContext, Workload>> factories) {
         try (context) {
             cluster.startNodesAndWait();
             simulation.runFor(LEADER_BALANCING_DURATION);
-            List<Workload> workloads = createWorkloads();
+            List<Workload> workloads = createWorkloads(factories);
             context.sizes.listCatalogStatements().forEach(this::executeDdl);
             workloads.forEach(workload -> workload.listSchemaStatements().forEach(this::executeDdl));
             workloads.forEach(Workload::startClients);
@@ -83,8 +90,7 @@ final class FeatureScenario {
         return factories.subList(0, simulation.random().nextInt(2, 7));
     }
 
-    private List<Workload> createWorkloads() {
-        List<Workload> workloads = workloadFactories.stream()
+    private List<Workload> createWorkloads(List<Function<WorkloadContext, Workload>> factories) { List<Workload> workloads = factories.stream()
                 .map(factory -> factory.apply(context))
                 .toList();
         LOG.info(

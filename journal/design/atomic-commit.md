@@ -1,0 +1,54 @@
+# Atomic commit across shards
+
+## Problem
+
+A checkout with stock, a refund and a repricing each write several shard key values. The default refused them, and `per_key` committed each value
+separately: it kept 5,000 changed prices after a `ROLLBACK`, and half a refund after a crash.
+
+Three things constrain the design. A cut must hold a transaction whole or not at all. One dead shard must not stop the views of the others
+([admission](admission.md) shows how easily it does). A transaction on one shard must stay one entry.
+
+## Options
+
+Only the last was built. The others were rejected by a model or by argument, as noted.
+
+| Option | Why not |
+| --- | --- |
+| A cut covers all entries of a transaction or none | Shards order overlapping transactions differently, so they chain. In a model of 64 shards, no cut existed at 20,000 transactions/s. |
+| Commit in the controller | Every lock, that of a hot row included, spans a cut. |
+| Every shard prepares in parallel, and that is the commit | One round of latency, but the hot row is again locked across a cut, and each dead shard leaves the transaction undecided on all others. |
+| A home shard with dependency vectors, and decision streams to the projectors | This was the plan, and a model of its ordering rules passed 200,000 schedules. It fails the dead shard twice, see below. |
+| **A home shard, admission instead of vectors, and decisions in the cut** | Chosen. It costs one cut of latency per commit. |
+
+### Why not vectors and decision streams
+
+With vectors, the commit entry does not wait. The home reports the prepares' positions with its own, and the controller raises the cut to them. If the
+participant dies after answering, the cut now holds entries that no projector may have received, and every view stops. Holding the home back instead stops every
+view too, because its later entries are acknowledged. No ordering avoids both: once the home has unlocked, later transactions depend on the participant's rows.
+The only way out is that the participant's position is in a cut first, which is admission.
+
+With decision streams, a reader of shard P decides each open prepare from the home's log. A projector opens a new reader whenever a stage lags or restarts, and
+a scan is always a new reader. Neither can learn whether a dead home had committed before the cut's position, so one open prepare would stop them.
+Every shard would also stream to every projector partition, which costs even a workload without such transactions.
+
+### What admission simplifies
+
+We first kept admission only for the commit entry. Applying it to the resolve entry too turned out to remove most of the planned protocol. The cut that covers
+the commit must name the prepares anyway, so it *is* the message that tells participants to resolve. A home sends nothing to anybody. A reader applies a prepare at exactly one
+point, the first cut that lists it, instead of at the resolve entry or the end of a cut, whichever comes first. A reader that starts late fetches just the listed entry.
+
+The objection to decisions in the controller was size. Only prepares between their commit and their resolve are listed, and the chain stores differences: about two bytes for each
+prepare. At 75,000 two-shard transactions/s that is 150 kB/s beside today's 27, so the chain's 64 MiB would last 6 minutes instead of 40 (computed, not measured).
+
+### Smaller choices
+
+- **The resolve entry repeats the changes.** A participant logs its rows twice. In exchange the store, the undo images of scans, the row cache and the key filters treat it as any transaction.
+- **Several values on one shard stay separate transactions until the commit**, which joins their write sets (`CommitScope`). One transaction with a growing set of keys would have
+  needed new rules for locks, savepoints and statements in parts.
+- **The home draws the id.** With an id chosen by the gateway, a delayed duplicate of the registration could revive a transaction that a participant had been told was aborted.
+- **A read runs before it asks the home.** Asking first and reading afterwards can show a later transaction on another table of the same key without the earlier one.
+
+## What the checker found
+
+A reference check took a short cut when the parent happened to be on the child's own shard: it read the row without a lock or a request, and so missed a parent that a committed
+prepare had inserted. 39 of the first 40 seeds failed. The same path could have accepted a parent that a prepare from before the foreign key deletes.
