@@ -55,14 +55,19 @@ final class FeatureScenario {
         workloadFactories = drawWorkloadFactories();
     }
 
-    ScenarioRunner.Result run() { return run(workloadFactories); }
+    ScenarioRunner.Result run() {
+        return run(workloadFactories);
+    }
 
-/** Runs {@link TransferWorkload}, in half of the seeds beside one other workload. */
-ScenarioRunner.Result runTransfers() {
-return run(simulation.drawBoolean(0.5) ? List.of(TransferWorkload::new) : List.of(TransferWorkload::new, workloadFactories.getFirst()));
-}
+    /** Runs {@link TransferWorkload}, in half of the seeds beside one other workload. */
+    ScenarioRunner.Result runTransfers() {
+        return run(
+                simulation.drawBoolean(0.5)
+                        ? List.of(TransferWorkload::new)
+                        : List.of(TransferWorkload::new, workloadFactories.getFirst()));
+    }
 
-private ScenarioRunner.Result run(List<Function<WorkloadContext, Workload>> factories) {
+    private ScenarioRunner.Result run(List<Function<WorkloadContext, Workload>> factories) {
         try (context) {
             cluster.startNodesAndWait();
             simulation.runFor(LEADER_BALANCING_DURATION);
@@ -90,9 +95,9 @@ private ScenarioRunner.Result run(List<Function<WorkloadContext, Workload>> fact
         return factories.subList(0, simulation.random().nextInt(2, 7));
     }
 
-    private List<Workload> createWorkloads(List<Function<WorkloadContext, Workload>> factories) { List<Workload> workloads = factories.stream()
-                .map(factory -> factory.apply(context))
-                .toList();
+    private List<Workload> createWorkloads(List<Function<WorkloadContext, Workload>> factories) {
+        List<Workload> workloads =
+                factories.stream().map(factory -> factory.apply(context)).toList();
         LOG.info(
                 "{}, {}",
                 context.sizes,
