@@ -32,7 +32,10 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.TuningConfig;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.Declaration;
 import io.lockstep.sql.catalog.Privilege;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
@@ -96,6 +99,7 @@ public final class Gateway {
         String verifier = ScramVerifier.fromPassword(password, secretRandom).encode();
         return Catalog.EMPTY
                 .apply(new CatalogChange.CreateUser(BOOTSTRAP_USER, verifier, Privilege.ADMIN))
+                .withDefinitions(List.of(new Declaration.Database(Map.of(), /* foldsUnicodeCase= */ true)))
                 .withVersion(0);
     }
 

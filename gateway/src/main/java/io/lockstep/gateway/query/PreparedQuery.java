@@ -84,6 +84,7 @@ public final class PreparedQuery {
         });
         scansAllShards = !unkeyedTableIds.isEmpty();
         boolean scansOnce = storedScans.size() == 1
+                && !Plans.containsNode(plan, Plan.Recursion.class::isInstance)
                 && !Plans.containsExpression(
                         plan,
                         node -> node instanceof Expression.Subquery subquery

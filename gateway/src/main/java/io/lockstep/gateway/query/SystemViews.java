@@ -136,6 +136,7 @@ public final class SystemViews {
         if (definition != null) {
             return definition.rows.apply(session);
         }
+        List<String> searchPath = session.getSearchPath();
         LoopFuture<Void> freshness = session.settings().readsLatest()
                 ? session.token()
                         .awaitCoverage(true)
@@ -145,7 +146,8 @@ public final class SystemViews {
             LoopFuture<List<Object[]>> rows = new LoopFuture<>();
             session.lane()
                     .loop()
-                    .runBlocking(() -> committed.getRows(name), rows::complete, rows::completeExceptionally);
+                    .runBlocking(
+                            () -> committed.getRows(searchPath, name), rows::complete, rows::completeExceptionally);
             return rows;
         }));
     }

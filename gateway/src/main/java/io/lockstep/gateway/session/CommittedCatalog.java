@@ -46,11 +46,12 @@ public record CommittedCatalog(Catalog catalog, @Nullable TableLock committingLo
     }
 
     /** Returns the rows of a view of {@link SystemCatalog}. Fails with {@link #COMMIT_PENDING} if a running commit changes them. */
-    public List<Object[]> getRows(String viewName) {
-        List<Object[]> rows = readRows(catalog, viewName);
+    public List<Object[]> getRows(List<String> searchPath, String viewName) {
+        List<Object[]> rows = readRows(catalog, searchPath, viewName);
         if (committingLock != null
                 && !Arrays.deepEquals(
-                        rows.toArray(), readRows(nextCatalog, viewName).toArray())) {
+                        rows.toArray(),
+                        readRows(nextCatalog, searchPath, viewName).toArray())) {
             throw new SqlException(COMMIT_PENDING);
         }
         return rows;
@@ -76,8 +77,8 @@ public record CommittedCatalog(Catalog catalog, @Nullable TableLock committingLo
         return new SystemCatalog(catalog).callFunction(searchPath, name, arguments);
     }
 
-    private static List<Object[]> readRows(Catalog catalog, String viewName) {
-        return requireNonNull(new SystemCatalog(catalog).getRows(viewName), viewName);
+    private static List<Object[]> readRows(Catalog catalog, List<String> searchPath, String viewName) {
+        return requireNonNull(new SystemCatalog(catalog).getRows(searchPath, viewName), viewName);
     }
 
     /** Returns the value of a function, or its error. */

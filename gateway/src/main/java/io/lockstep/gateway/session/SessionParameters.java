@@ -100,7 +100,7 @@ public final class SessionParameters {
                     throw SqlException.unsupported("switching to another role").withHint("Connect as that user.");
                 }
             }
-            case "lockstep.read_cut", READ_POSITIONS, "lockstep.commit_position", "is_superuser" ->
+            case "lockstep.read_cut", READ_POSITIONS, "lockstep.commit_position", "is_superuser", "lc_ctype" ->
                 throw Setting.createReadOnlyError(name);
             default -> {
                 String newValue = value != null ? value : Objects.requireNonNullElse(resetValues.find(name), "");
@@ -165,6 +165,8 @@ public final class SessionParameters {
             case "is_superuser" -> formatBoolean(session.hasPrivilege(Privilege.ADMIN));
             case "session_authorization" -> session.user();
             case "role" -> "none";
+            case "lc_ctype" ->
+                session.lane().cluster().metadata().catalog().getDatabase().getCharacterType();
             default -> state.current.find(name);
         };
     }

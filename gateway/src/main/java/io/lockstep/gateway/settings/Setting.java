@@ -51,7 +51,7 @@ public enum Setting {
     INTEGER_DATETIMES("integer_datetimes", "on", null),
     IN_HOT_STANDBY("in_hot_standby", "off", null),
     LC_COLLATE("lc_collate", "C", null),
-    LC_CTYPE("lc_ctype", "C", null),
+
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", null),
     MAX_INDEX_KEYS("max_index_keys", "32", null);
 

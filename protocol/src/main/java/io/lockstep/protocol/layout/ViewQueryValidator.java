@@ -25,6 +25,7 @@ public final class ViewQueryValidator {
 
     private static void validateNode(Plan node) {
         switch (node) {
+            case Plan.Recursion _ -> throw refuse("WITH RECURSIVE");
             case Plan.SystemScan scan -> throw refuse("reading the system relation " + scan.name());
             case Plan.Unnest _ -> throw refuse("a set-returning function");
             case Plan.Window _ -> throw refuse("a window function or DISTINCT ON");

@@ -42,6 +42,7 @@ final class Analysis {
     private final List<SqlType> parameterTypes;
     private final NestingLimit nesting = new NestingLimit();
     private final Set<String> relationAliases = new HashSet<>();
+    private final Set<String> outerJoinedAliases = new HashSet<>();
     private final List<FromItem.Named> relationReferences = new ArrayList<>();
     private final BitSet inferredParameters = new BitSet();
     private final Map<List<Object>, Integer> repeatableSubqueryIds = new HashMap<>();
@@ -83,6 +84,11 @@ final class Analysis {
     /** Returns the mutable set of the names of all FROM items bound so far. */
     Set<String> getRelationAliases() {
         return relationAliases;
+    }
+
+    /** Returns the mutable set of those names whose rows an outer join may replace by nulls. */
+    Set<String> getOuterJoinedAliases() {
+        return outerJoinedAliases;
     }
 
     /** Returns the mutable list of the FROM items bound so far that name a relation and not a WITH query. */
@@ -142,6 +148,10 @@ final class Analysis {
         return Expressions.callsVolatileFunction(plan)
                 ? newId
                 : repeatableSubqueryIds.computeIfAbsent(List.of(kind, plan), _ -> newId);
+    }
+
+    int assignRecursionId() {
+        return subqueryCount++;
     }
 
     /** Returns the types of the parameters seen so far. One that nothing constrains is text, and so is an enum. */

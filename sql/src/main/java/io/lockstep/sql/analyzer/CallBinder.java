@@ -1,6 +1,8 @@
 package io.lockstep.sql.analyzer;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Expression;
@@ -16,12 +18,15 @@ import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds calls of scalar, aggregate, window and set-returning functions. */
 final class CallBinder {
+    private static final ImmutableSet<String> ROW_CONVERSIONS = Identifiers.splitWords("to_json to_jsonb row_to_json");
+
     private final Analysis analysis;
     private final TermBinder terms;
     private final String clause;
@@ -35,6 +40,9 @@ final class CallBinder {
     }
 
     Expression bindCall(Term.Call call) {
+        if (call.name().equals("json_agg")) {
+            return bindJsonAggregate(call);
+        }
         AggregateFunction aggregate = AggregateFunction.findByName(call.name());
         if (aggregate != null) {
             return bindAggregate(aggregate, call);
@@ -55,6 +63,12 @@ final class CallBinder {
 
     /** Returns the value of a scalar function, or all rows of a set-returning function as an array. */
     Expression bindPlainCall(Term.Call call) {
+        Expression row = ROW_CONVERSIONS.contains(call.name())
+                ? tryConvertRow(call, call.name().equals("to_jsonb"))
+                : null;
+        if (row != null) {
+            return row;
+        }
         List<Expression> arguments = bindPlainArguments(call);
         if (SetReturningFunctions.returnsArgumentElements(call.name())
                 && arguments.size() == 1
@@ -77,14 +91,51 @@ final class CallBinder {
         return terms.bindAll(call.arguments());
     }
 
+    /** Returns the only argument of {@code call} as an object if it is a whole row, or else null. */
+    private @Nullable Expression tryConvertRow(Term.Call call, boolean isJsonb) {
+        return call.arguments().size() == 1
+                ? terms.tryBindRowAsObject(call.arguments().getFirst(), isJsonb)
+                : null;
+    }
+
+    /** Joins the texts of the elements, which keeps the order of their keys. */
+    private Expression bindJsonAggregate(Term.Call call) {
+        if (call.arguments().size() != 1) {
+            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function json_agg takes one argument");
+        }
+        ExpressionFactory factory = analysis.getFactory();
+        Function<String, Expression> createText = text -> new Expression.Literal(text, SqlType.TEXT);
+        Expression row = tryConvertRow(call, /* isJsonb= */ false);
+        Expression value =
+                row != null ? row : terms.bindStandalone(call.arguments().getFirst());
+        Expression element = factory.createCoalesce(List.of(
+                factory.coerce(factory.createCall("to_json", List.of(value)), SqlType.TEXT, CastContext.EXPLICIT),
+                createText.apply("null")));
+        Expression elements = bindAggregate(
+                AggregateFunction.STRING_AGG,
+                call,
+                List.of(element, createText.apply((row != null || value.type().isArray()) ? ", \n " : ", ")));
+        return factory.coerce(
+                factory.createOperator(
+                        "||", factory.createOperator("||", createText.apply("["), elements), createText.apply("]")),
+                SqlType.JSON,
+                CastContext.EXPLICIT);
+    }
+
     private Expression bindAggregate(AggregateFunction function, Term.Call call) {
+        var _ = getDerivedColumns(SqlState.GROUPING_ERROR, "aggregate");
+        Expression row = function == AggregateFunction.JSONB_AGG ? tryConvertRow(call, /* isJsonb= */ true) : null;
+        boolean isStar = call.arguments().equals(List.of(new Term.Star(null)));
+        return bindAggregate(
+                function, call, row != null ? List.of(row) : isStar ? List.of() : terms.bindAll(call.arguments()));
+    }
+
+    private Expression bindAggregate(AggregateFunction function, Term.Call call, List<Expression> arguments) {
         DerivedColumns columns = getDerivedColumns(SqlState.GROUPING_ERROR, "aggregate");
         if (call.arguments().isEmpty()) {
             throw new SqlException(
                     SqlState.WRONG_OBJECT_TYPE, "aggregate function " + call.name() + " needs an argument");
         }
-        boolean isStar = call.arguments().equals(List.of(new Term.Star(null)));
-        List<Expression> arguments = isStar ? List.of() : terms.bindAll(call.arguments());
         // DISTINCT compares and sorts the values, and not their JSON texts.
         boolean convertsArray = function == AggregateFunction.JSONB_AGG
                 && call.isDistinct()

@@ -3,6 +3,7 @@ package io.lockstep.sql.analyzer;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.ExpressionFactory;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.sql.plan.Plan;
@@ -38,6 +39,7 @@ final class DerivedColumns {
     /** An order by expressions: {@code keys} refer to {@code values}. */
     record Ordering(List<Expression> values, List<SortKey> keys) {}
 
+    private final ExpressionFactory factory;
     private final int inputWidth;
     private final List<Definition> definitions = new ArrayList<>();
     private final Map<Definition, Integer> plannedIndexes = new HashMap<>();
@@ -45,7 +47,8 @@ final class DerivedColumns {
     private @Nullable List<Expression> groupKeys;
     private boolean sharesVolatileAggregates;
 
-    DerivedColumns(Plan input) {
+    DerivedColumns(ExpressionFactory factory, Plan input) {
+        this.factory = factory;
         plan = input;
         inputWidth = input.types().size();
     }
@@ -139,13 +142,16 @@ final class DerivedColumns {
                 .map(definition -> ((Element) definition).array())
                 .distinct()
                 .toList();
-        if (arrays.size() > 1) {
-            throw SqlException.unsupported("more than one set-returning function in a select list");
+        List<Expression> resolvedArrays = Plans.mapAll(arrays, this::resolve);
+        for (int i = 0; i < arrays.size(); i++) {
+            plannedIndexes.put(new Element(arrays.get(i), false), plan.types().size() + i);
+            plannedIndexes.put(new Element(arrays.get(i), true), plan.types().size() + arrays.size());
         }
-        for (Expression array : arrays) {
-            plannedIndexes.put(new Element(array, false), plan.types().size());
-            plannedIndexes.put(new Element(array, true), plan.types().size() + 1);
-            plan = new Plan.Unnest(plan, resolve(array));
+        if (!arrays.isEmpty()) {
+            plan = arrays.size() == 1
+                    ? new Plan.Unnest(plan, resolvedArrays.getFirst())
+                    : SetReturningFunctions.unnestSideBySide(factory, plan, resolvedArrays)
+                            .plan();
         }
         return new Plan.Project(plan, outputs.stream().map(this::resolve).toList());
     }

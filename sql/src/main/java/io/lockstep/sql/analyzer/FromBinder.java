@@ -211,6 +211,16 @@ final class FromBinder {
         }
         Source right = bind(join.right());
         boolean isSwapped = join.type() == FromItem.JoinType.RIGHT;
+        List<Scope.Field> nullableFields = switch (join.type()) {
+            case INNER -> List.of();
+            case LEFT -> right.fields();
+            case RIGHT -> left.fields();
+            case FULL -> concat(left.fields(), right.fields());
+        };
+        nullableFields.stream()
+                .map(Scope.Field::qualifier)
+                .filter(Objects::nonNull)
+                .forEach(analysis.getOuterJoinedAliases()::add);
         List<Scope.Field> leftFields = new ArrayList<>(isSwapped ? placeAfter(left, right) : left.fields());
         List<Scope.Field> rightFields = new ArrayList<>(isSwapped ? right.fields() : placeAfter(right, left));
         List<Expression> conjuncts = Lists.newArrayList(bindCondition(join, concat(leftFields, rightFields)));

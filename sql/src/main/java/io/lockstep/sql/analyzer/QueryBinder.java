@@ -92,7 +92,10 @@ final class QueryBinder {
                 .bindWithClause(commonTables.subList(1, commonTables.size()), bodyBinder));
         BoundQuery definition;
         try {
-            definition = bind(first.definition()).withColumnNames(first.alias().columnNames());
+            definition = (first.mayRecurse()
+                            ? new RecursionBinder(analysis, scope, first).bind()
+                            : bind(first.definition()))
+                    .withColumnNames(first.alias().columnNames());
         } catch (SqlException e) {
             if (!analysis.bindsStoredDefinition()) {
                 throw e;
@@ -235,7 +238,7 @@ final class QueryBinder {
     }
 
     /** An untyped output of a plain SELECT stays untyped, so that it can take the other operand's type. */
-    private BoundQuery bindOperand(QuerySyntax operand) {
+    BoundQuery bindOperand(QuerySyntax operand) {
         return operand instanceof QuerySyntax.Select select
                         && !select.isDistinct()
                         && select.groupBy().isEmpty()

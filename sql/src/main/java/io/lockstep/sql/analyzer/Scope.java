@@ -152,6 +152,17 @@ record Scope(List<Field> fields, @Nullable Correlation correlation, Map<String, 
         return new Field(first.qualifier(), ResultColumn.of("tableoid", SqlType.OID), oid, false);
     }
 
+    /** Returns whether {@code name} is that of a relation of this scope, and of no column. */
+    boolean namesOnlyRelation(Term.ColumnName name) {
+        return name.qualifier() == null
+                && !hasColumn(name)
+                && fields.stream().anyMatch(field -> field.isVisibleAs(name.name()) && !field.isWholeRow());
+    }
+
+    private boolean hasColumn(Term.ColumnName name) {
+        return findLocalColumn(name) != null || (correlation != null && correlation.enclosingScope.hasColumn(name));
+    }
+
     @Nullable
     Field findLocalColumn(Term.ColumnName name) {
         List<Field> matches = fields.stream()

@@ -7,6 +7,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionFactory;
+import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
@@ -57,14 +58,22 @@ final class SetReturningFunctions {
      */
     static BoundQuery unnestSideBySide(ExpressionFactory factory, Plan input, List<Expression> arrays) {
         for (Expression array : arrays) {
-            if (!array.type().isArray()) {
+            if (array.type().category() != 'A') {
                 throw new SqlException(
                         SqlState.UNDEFINED_FUNCTION, "function unnest(" + array.type() + ") does not exist");
             }
         }
         List<Expression> outputs = new ArrayList<>(Plans.getColumnReferences(input));
         Plan evaluated = new Plan.Project(
-                input, Stream.concat(outputs.stream(), arrays.stream()).toList());
+                input,
+                Stream.concat(
+                                outputs.stream(),
+                                arrays.stream()
+                                        .map(array -> factory.coerce(
+                                                array,
+                                                array.type().elementType().arrayType(),
+                                                CastContext.EXPLICIT)))
+                        .toList());
         List<Expression> arrayColumns = Plans.getColumnReferences(evaluated)
                 .subList(outputs.size(), evaluated.types().size());
         Expression maxLength = factory.createCall(

@@ -179,7 +179,7 @@ final class TableRebinder {
         // Release 0.3.0 appended a revision number to some signatures.
         String signature = call.function().substring(0, call.function().lastIndexOf(')') + 1);
         return new Expression.Call(
-                FunctionRegistry.selectRevision(FunctionRegistry.getBySignature(signature))
+                FunctionRegistry.selectRevision(FunctionRegistry.getBySignature(signature), catalog.foldsUnicodeCase())
                         .getSignature(),
                 call.arguments(),
                 call.type());

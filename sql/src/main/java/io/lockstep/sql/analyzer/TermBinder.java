@@ -3,11 +3,13 @@ package io.lockstep.sql.analyzer;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionFactory;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
@@ -52,6 +54,44 @@ final class TermBinder {
     Expression bindAs(Term term, SqlType unknownType) {
         Expression value = bind(term);
         return value.type().isUnknown() ? factory.coerce(value, unknownType, CastContext.IMPLICIT) : value;
+    }
+
+    /** Returns a JSON object of the columns of {@code term} if that names a whole row, such as {@code t} or {@code t.*}, or else null. */
+    @Nullable
+    Expression tryBindRowAsObject(Term term, boolean isJsonb) {
+        String qualifier = switch (term) {
+            case Term.Star star -> star.qualifier();
+            case Term.ColumnName name when scope.namesOnlyRelation(name) -> name.name();
+            default -> null;
+        };
+        if (qualifier == null) {
+            return null;
+        }
+        List<Scope.Field> fields = scope.expandStar(qualifier);
+        List<Expression> arguments = new ArrayList<>();
+        for (Scope.Field field : fields) {
+            analysis.getRelations().recordColumnRead(field.column());
+            arguments.addAll(List.of(new Expression.Literal(field.column().name(), SqlType.TEXT), field.value()));
+        }
+        Expression object = factory.createCall(isJsonb ? "jsonb_build_object" : "lockstep.json_build_row", arguments);
+        analysis.addRepetition(object);
+        if (!analysis.getOuterJoinedAliases().contains(qualifier)) {
+            return object;
+        }
+        // The row is null where the join has no match, which only a NOT NULL column shows.
+        Scope.Field required = fields.stream()
+                .filter(field -> isNotNull(field.column()))
+                .findFirst()
+                .orElseThrow(() -> SqlException.unsupported(
+                        "the whole row of \"" + qualifier + "\", which is outer-joined and has no NOT NULL column,"));
+        return factory.createCase(
+                List.of(new Expression.Not(new Expression.IsNull(required.value()))), List.of(object), null);
+    }
+
+    private boolean isNotNull(ResultColumn column) {
+        Table table = analysis.getCatalog().findTable(column.relationId());
+        return table != null
+                && table.columns().get(column.attributeNumber() - 1).isNotNull();
     }
 
     CallBinder getCalls() {

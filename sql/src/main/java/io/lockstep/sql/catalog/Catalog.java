@@ -184,6 +184,11 @@ public final class Catalog implements EncodedAs<Catalog.Contents>, BindingRules 
     }
 
     @Override
+    public boolean foldsUnicodeCase() {
+        return getDatabase().foldsUnicodeCase();
+    }
+
+    @Override
     public SqlType attachEnumValues(SqlType type) {
         return type.enumType() != null
                         && findDefinition(type.enumType().id())

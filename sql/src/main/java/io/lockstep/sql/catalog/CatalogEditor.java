@@ -71,7 +71,9 @@ final class CatalogEditor {
             case CatalogChange.SetComment(Declaration.Comment comment) -> setComment(comment);
             case CatalogChange.SetDatabaseDefault set -> {
                 Declaration.Database database = build(0).getDatabase();
-                put(new Declaration.Database(changeSetting(database.settings(), set.parameterName(), set.value())));
+                put(new Declaration.Database(
+                        changeSetting(database.settings(), set.parameterName(), set.value()),
+                        database.foldsUnicodeCase()));
             }
             case CatalogChange.Rename(int id, String newName) -> rename(id, newName);
             case CatalogChange.Drop(int id) -> drop(id);

@@ -91,12 +91,18 @@ public sealed interface Declaration extends CatalogObject {
      * The properties of the database.
      *
      * @param settings the defaults of all sessions, by parameter name
+     * @param foldsUnicodeCase fixed when the cluster is created or restored, since views and constraints depend on it
      */
-    record Database(Map<String, String> settings) implements Declaration {
+    record Database(Map<String, String> settings, boolean foldsUnicodeCase) implements Declaration {
         public static final int ID = 5;
 
         /** What holds in a catalog without this declaration. */
-        static final Database DEFAULT = new Database(Map.of());
+        static final Database DEFAULT = new Database(Map.of(), /* foldsUnicodeCase= */ false);
+
+        /** Returns the value of {@code lc_ctype}. */
+        public String getCharacterType() {
+            return foldsUnicodeCase ? "C.UTF-8" : "C";
+        }
 
         @Override
         public int id() {

@@ -87,6 +87,15 @@ final class OperatorFactory {
         return Plans.scanIntermediateResult(name, types);
     }
 
+    /** Makes the scans called {@code name} read an operator from {@code rows}, here and in the children of this factory. */
+    void defineLocalScan(String name, Supplier<Operator> rows) {
+        localScans.put(name, rows);
+    }
+
+    private @Nullable Supplier<Operator> findLocalScan(String name) {
+        return (localScans.containsKey(name) || parent == null) ? localScans.get(name) : parent.findLocalScan(name);
+    }
+
     Evaluator[] compileExpressions(List<Expression> expressions) {
         correlatedScans.clear();
         return compiler.createEvaluators(expressions);
@@ -118,6 +127,11 @@ final class OperatorFactory {
                     return input;
                 });
             }
+            case Plan.Recursion node -> {
+                Operator recursion = new RecursionOperator(task, this, node);
+                closeActions.add(recursion::close);
+                yield recursion;
+            }
             case Plan.Sort node -> addSort(createOperator(node.input()), node.keys(), rowLimit);
             case Plan.Limit node ->
                 createLimit(node.count(), node.offset(), limit -> createOperator(node.input(), limit));
@@ -142,8 +156,7 @@ final class OperatorFactory {
     }
 
     private Operator createScan(ScanQuery query) {
-        Supplier<Operator> localRows =
-                query.scan() instanceof Plan.SystemScan scan ? localScans.get(scan.name()) : null;
+        Supplier<Operator> localRows = query.scan() instanceof Plan.SystemScan scan ? findLocalScan(scan.name()) : null;
         if (localRows != null) {
             return applyScanQuery(query, localRows, query.order());
         }

@@ -13,6 +13,7 @@ import io.lockstep.sql.function.UnsupportedFunctions;
 import io.lockstep.sql.type.EnumReference;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -24,9 +25,13 @@ final class CallResolver {
     private static final ImmutableSet<String> COMPARING_FUNCTIONS =
             Identifiers.splitWords("@> <@ && array_position lockstep.shard_of");
 
-    private final TypeCoercer coercer;
+    private static final ImmutableSet<String> JSON_OPERATORS = Identifiers.splitWords("-> ->> #> #>>");
 
-    CallResolver(TypeCoercer coercer) {
+    private final TypeCoercer coercer;
+    private final BindingRules rules;
+
+    CallResolver(TypeCoercer coercer, BindingRules rules) {
+        this.rules = rules;
 
         this.coercer = coercer;
     }
@@ -34,6 +39,9 @@ final class CallResolver {
     Expression resolveFunction(String name, List<Expression> arguments) {
         if (name.equals("pg_typeof") && arguments.size() == 1) {
             return new Expression.Literal((long) arguments.getFirst().type().oid(), SqlType.REGTYPE);
+        }
+        if ((name.equals("json_typeof") || name.equals("json_array_length")) && arguments.size() == 1) {
+            return resolveAsJsonb(name.replace("json", "jsonb"), arguments, false);
         }
         if (name.equals("date") && arguments.size() == 1) {
             return coercer.coerce(arguments.getFirst(), SqlType.DATE, CastContext.EXPLICIT);
@@ -47,13 +55,9 @@ final class CallResolver {
             case "concat" -> List.of(createTextArray(arguments));
             case "concat_ws", "format" ->
                 List.of(arguments.getFirst(), createTextArray(arguments.subList(1, arguments.size())));
-            case "jsonb_build_object", "jsonb_build_array" ->
-                List.of(new Expression.ArrayConstructor(
-                        arguments.stream()
-                                .map(argument ->
-                                        resolveOverload("to_jsonb", List.of(resolveUnknownAsText(argument)), false))
-                                .toList(),
-                        SqlType.JSONB.arrayType()));
+            case "jsonb_build_object", "jsonb_build_array" -> List.of(createJsonArray(arguments, SqlType.JSONB));
+            case "json_build_object", "json_build_array", "lockstep.json_build_row" ->
+                List.of(createJsonArray(arguments, SqlType.JSON));
             case "array_append", "array_prepend", "array_cat", "array_position", "array_remove" ->
                 unifyElementTypes(arguments);
             default -> arguments;
@@ -61,6 +65,9 @@ final class CallResolver {
     }
 
     Expression resolveOperator(String symbol, List<Expression> operands) {
+        if (JSON_OPERATORS.contains(symbol) && operands.getFirst().type().is(TypeKind.JSON)) {
+            return resolveAsJsonb(symbol, operands, true);
+        }
         if (!symbol.equals("||") || operands.size() != 2) {
             return resolveOverload(symbol, operands, true);
         }
@@ -78,6 +85,22 @@ final class CallResolver {
                     true);
         }
         return resolveOverload(symbol, operands, true);
+    }
+
+    private Expression createJsonArray(List<Expression> values, SqlType jsonType) {
+        return new Expression.ArrayConstructor(
+                values.stream()
+                        .map(value -> resolveOverload("to_" + jsonType, List.of(resolveUnknownAsText(value)), false))
+                        .toList(),
+                jsonType.arrayType());
+    }
+
+    /** Reads a {@code json} value with the operator or function {@code name} of {@code jsonb}. */
+    private Expression resolveAsJsonb(String name, List<Expression> arguments, boolean isOperator) {
+        List<Expression> converted = new ArrayList<>(arguments);
+        converted.set(0, coercer.coerce(arguments.getFirst(), SqlType.JSONB, CastContext.EXPLICIT));
+        Expression result = resolveOverload(name, converted, isOperator);
+        return result.type().is(TypeKind.JSONB) ? coercer.coerce(result, SqlType.JSON, CastContext.EXPLICIT) : result;
     }
 
     private static boolean isTextOperand(SqlType type, SqlType other) {
@@ -134,7 +157,7 @@ final class CallResolver {
         if (best.size() != 1) {
             throw createResolutionError(name, types, isOperator, !best.isEmpty());
         }
-        ScalarFunction function = FunctionRegistry.selectRevision(best.getFirst());
+        ScalarFunction function = FunctionRegistry.selectRevision(best.getFirst(), rules.foldsUnicodeCase());
         if (name.equals("array_remove") && function.resultType().kind() == TypeKind.BPCHAR) {
             throw SqlException.unsupported("array_remove on character[]").withHint("Cast the array to text[].");
         }

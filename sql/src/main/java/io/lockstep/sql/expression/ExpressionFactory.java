@@ -31,7 +31,7 @@ public final class ExpressionFactory {
      */
     public ExpressionFactory(EvaluationContext context, BindingRules rules, ObjIntConsumer<SqlType> onParameterTyped) {
         coercer = new TypeCoercer(context, rules, onParameterTyped);
-        calls = new CallResolver(coercer);
+        calls = new CallResolver(coercer, rules);
     }
 
     /** Returns an integer, bigint or numeric literal, whichever is the first that holds {@code text}. */

@@ -31,8 +31,9 @@ public final class FunctionRegistry {
     }
 
     /** Returns the implementation of {@code overload} that statements use. */
-    public static ScalarFunction selectRevision(ScalarFunction overload) {
+    public static ScalarFunction selectRevision(ScalarFunction overload, boolean foldsUnicodeCase) {
         return REVISIONS_BY_NAME.get(overload.name()).reverse().stream()
+                .filter(revision -> foldsUnicodeCase || revision.revision() != ScalarFunction.UNICODE_CASE_REVISION)
                 .filter(revision -> revision.parameterTypes().equals(overload.parameterTypes()))
                 .findFirst()
                 .orElse(overload);
@@ -59,6 +60,7 @@ public final class FunctionRegistry {
         DateTimeFields.define(definitions);
         DateTimeTemplates.define(definitions);
         JsonFunctions.define(definitions);
+        JsonTextFunctions.define(definitions);
         ArrayFunctions.define(definitions);
         SessionFunctions.define(definitions);
         return definitions.build();
@@ -72,6 +74,9 @@ public final class FunctionRegistry {
         JsonFunctions.define(definitions);
         DateTimeTemplates.define(definitions);
         ArrayFunctions.defineRevisions(definitions);
-        return definitions.build();
+        FunctionDefinitions unicodeDefinitions = new FunctionDefinitions(ScalarFunction.UNICODE_CASE_REVISION);
+        UnicodeCase.define(unicodeDefinitions);
+        RegexFunctions.define(unicodeDefinitions);
+        return ImmutableList.copyOf(Iterables.concat(definitions.build(), unicodeDefinitions.build()));
     }
 }

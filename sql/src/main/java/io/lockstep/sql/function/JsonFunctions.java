@@ -159,17 +159,26 @@ final class JsonFunctions {
         }
         WorkMeter.chargeWork(UNITS_PER_CONVERSION);
         String text = TextFormat.format(value, type, zone);
-        boolean isNumber = type.isInteger()
+        return isUnquoted(value, type)
+                ? (String) TextFormat.parse(text, SqlType.of(TypeKind.JSONB), zone)
+                : format(createString(text, type));
+    }
+
+    /** Returns whether the text of {@code value} is a JSON number or document. */
+    static boolean isUnquoted(Object value, SqlType type) {
+        return type.isInteger()
                 || value instanceof BigDecimal
-                || (value instanceof Double number && Double.isFinite(number));
-        if (isNumber || type.is(TypeKind.JSON) || type.is(TypeKind.JSONB)) {
-            return (String) TextFormat.parse(text, SqlType.of(TypeKind.JSONB), zone);
-        }
+                || (value instanceof Double number && Double.isFinite(number))
+                || type.is(TypeKind.JSON)
+                || type.is(TypeKind.JSONB);
+    }
+
+    static JsonNode createString(String text, SqlType type) {
         // JSON uses ISO 8601: a T before the time, and minutes in the offset.
-        return format(NODES.textNode(
+        return NODES.textNode(
                 type.category() == 'D'
                         ? text.replaceFirst(" (?=\\d)", "T").replaceFirst(":.*[+-]\\d\\d$", "$0:00")
-                        : text));
+                        : text);
     }
 
     private @Nullable String convertToText(JsonNode node) {

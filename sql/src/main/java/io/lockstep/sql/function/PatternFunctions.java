@@ -34,7 +34,7 @@ final class PatternFunctions {
     }
 
     /** Backtracks only to the latest %, which is enough because it can absorb whatever an earlier one could. */
-    private static boolean matchesLike(String text, String pattern) {
+    static boolean matchesLike(String text, String pattern) {
         int textIndex = 0;
         int patternIndex = 0;
         int retryTextIndex = 0;

@@ -17,10 +17,10 @@ final class RegexFunctions {
     private static final Pattern GROUP_REFERENCE = Pattern.compile("\\\\[1-9]");
 
     /** Whether these are the implementations of {@link ScalarFunction#CORRECTED_REVISION}. */
-    private final boolean isCorrected;
+    private final int revision;
 
     private RegexFunctions(int revision) {
-        isCorrected = revision >= ScalarFunction.CORRECTED_REVISION;
+        this.revision = revision;
     }
 
     static void define(FunctionDefinitions functions) {
@@ -32,12 +32,12 @@ final class RegexFunctions {
                 functions,
                 "~",
                 (text, regex) ->
-                        RegularExpression.compile(regex, false, isCorrected).occursIn(text));
+                        RegularExpression.compile(regex, false, revision).occursIn(text));
         PatternFunctions.defineMatchOperator(
                 functions,
                 "~*",
                 (text, regex) ->
-                        RegularExpression.compile(regex, true, isCorrected).occursIn(text));
+                        RegularExpression.compile(regex, true, revision).occursIn(text));
         functions.addBinary("substring(text, text): text", (String text, String regex) -> {
             List<String> groups = findGroups(text, regex, "");
             return groups == null ? null : groups.getFirst();
@@ -65,8 +65,8 @@ final class RegexFunctions {
             throw SqlException.unsupported("regular expression option \"" + flags + "\"");
         }
         return needsGroups
-                ? RegularExpression.compileWithGroups(regex, flags.endsWith("i"), isCorrected)
-                : RegularExpression.compile(regex, flags.endsWith("i"), isCorrected);
+                ? RegularExpression.compileWithGroups(regex, flags.endsWith("i"), revision)
+                : RegularExpression.compile(regex, flags.endsWith("i"), revision);
     }
 
     private @Nullable List<String> findGroups(String text, String regex, String flags) {
@@ -104,7 +104,9 @@ final class RegexFunctions {
     /** After an empty match RE2 advances by one UTF-16 unit, which can be half of a character. */
     private boolean findNextMatch(Matcher matcher, String text) {
         int endIndex = matcher.end();
-        return (isCorrected && matcher.start() == endIndex && endIndex < text.length())
+        return (revision >= ScalarFunction.CORRECTED_REVISION
+                        && matcher.start() == endIndex
+                        && endIndex < text.length())
                 ? matcher.find(text.offsetByCodePoints(endIndex, 1))
                 : matcher.find();
     }

@@ -5,6 +5,7 @@ import com.google.common.collect.Range;
 import com.google.common.primitives.Ints;
 import io.lockstep.sql.SqlException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -32,6 +33,12 @@ final class RegexTranslation {
      */
     private static final String ALTERNATIVE_SEPARATOR = "|\\x00|";
 
+    /** A character or a range in a translated bracket expression. */
+    private static final Pattern MEMBER_RANGE = Pattern.compile(
+            "(\\\\x\\{\\p{XDigit}{1,6}}|\\\\?.)(?:-(\\\\x\\{\\p{XDigit}{1,6}}|\\\\?.))?", Pattern.DOTALL);
+
+    private static final String WORD_MEMBERS = "\\p{L}0-9_";
+    private static final Pattern LETTER_CLASS = Pattern.compile("\\[:[a-z]+:]|\\\\.");
     private static final String NEUTRAL_OPTION = "(?s)";
 
     /** RE2's case folding of these Cyrillic letters never terminates. */
@@ -40,13 +47,15 @@ final class RegexTranslation {
     private final StringBuilder output = new StringBuilder();
     private final List<String> tokens = new ArrayList<>();
     private final boolean isCorrected;
+    private final boolean foldsUnicodeCase;
     private boolean ignoresCase;
     private boolean hasGreedyPart;
     private boolean hasReluctantPart;
 
-    /** If {@code isCorrected}, the output spells out both letter cases, and must be compiled as case-sensitive. */
-    RegexTranslation(String regex, boolean ignoresCase, boolean isCorrected) {
-        this.isCorrected = isCorrected;
+    /** From the corrected {@code revision} on, the output spells out both letter cases, and must be compiled as case-sensitive. */
+    RegexTranslation(String regex, boolean ignoresCase, int revision) {
+        this.isCorrected = revision >= ScalarFunction.CORRECTED_REVISION;
+        this.foldsUnicodeCase = revision >= ScalarFunction.UNICODE_CASE_REVISION;
         this.ignoresCase = ignoresCase;
         int unclosedBracketCount = 0;
         for (Matcher token = (isCorrected ? CORRECTED_TOKEN : TOKEN).matcher(regex); token.find(); ) {
@@ -136,11 +145,18 @@ final class RegexTranslation {
     /** In collation C only ASCII letters have a case, whereas RE2 folds all letters. */
     private String translateAtom(String atom) {
         boolean isEscape = atom.startsWith("\\") && atom.length() > 1;
+        if (foldsUnicodeCase && Ascii.equalsIgnoreCase(atom, "\\w")) {
+            return (atom.equals("\\w") ? "[" : "[^") + WORD_MEMBERS + "]";
+        }
         String exact = isEscape ? translateEscape(atom, false) : atom;
         if (!ignoresCase) {
             return exact;
         }
         int codePoint = isEscape ? decodeHexEscape(atom) : atom.codePointAt(0);
+        if (foldsUnicodeCase && codePoint > Ascii.MAX) {
+            String otherCases = formatOtherCases("\\x{%x}".formatted(codePoint));
+            return otherCases.isEmpty() ? exact : "[" + otherCases + "\\x{%x}]".formatted(codePoint);
+        }
         if (isCorrected) {
             return codePoint <= Ascii.MAX && Character.isLetter(codePoint)
                     ? "[%c%c]".formatted(codePoint, codePoint ^ ('a' - 'A'))
@@ -167,6 +183,11 @@ final class RegexTranslation {
                 .matcher(bracket.substring(opening.length(), bracket.length() - 1))
                 .replaceAll(member -> Matcher.quoteReplacement(translateMember(member.group())))
                 .replaceFirst("^]", "\\\\]");
+        if (foldsUnicodeCase) {
+            members = LETTER_CLASS
+                    .matcher(members)
+                    .replaceAll(match -> Matcher.quoteReplacement(translateLetterClass(match.group())));
+        }
         if (!ignoresCase) {
             return opening + members + "]";
         }
@@ -177,7 +198,49 @@ final class RegexTranslation {
                         Character.isLetter(letter) && exactMembers.matches(Character.toString(letter ^ ('a' - 'A'))))
                 .mapToObj("%1$c-%1$c"::formatted)
                 .collect(Collectors.joining());
-        return "(?-i:" + opening + otherCases + members + "])";
+        return "(?-i:" + opening + otherCases + (foldsUnicodeCase ? formatOtherCases(members) : "") + members + "])";
+    }
+
+    /** Extends a class in a bracket expression to the letters beyond ASCII. */
+    private String translateLetterClass(String member) {
+        return switch (member) {
+            case "[:alpha:]" -> "\\p{L}";
+            case "[:upper:]" -> ignoresCase ? "\\p{L}" : "\\p{Lu}";
+            case "[:lower:]" -> ignoresCase ? "\\p{L}" : "\\p{Ll}";
+            case "[:alnum:]" -> "\\p{L}0-9";
+            case "[:word:]", "\\w" -> WORD_MEMBERS;
+            case "\\W" -> formatRanges(UnicodeCase.getNonWordCodePoints());
+            default -> member;
+        };
+    }
+
+    /** Returns ranges with the other cases of those {@code members} of a bracket expression that are beyond ASCII. */
+    private static String formatOtherCases(String members) {
+        BitSet others = new BitSet();
+        MEMBER_RANGE
+                .matcher(members)
+                .results()
+                .forEach(range -> UnicodeCase.addOtherCases(
+                        Math.max(Ascii.MAX + 1, decodeMember(range.group(1))),
+                        decodeMember(range.group(range.group(2) == null ? 1 : 2)),
+                        others));
+        return formatRanges(others);
+    }
+
+    private static String formatRanges(BitSet codePoints) {
+        StringBuilder ranges = new StringBuilder();
+        for (int first = codePoints.nextSetBit(0);
+                first >= 0;
+                first = codePoints.nextSetBit(codePoints.nextClearBit(first))) {
+            ranges.append("\\x{%x}-\\x{%x}".formatted(first, codePoints.nextClearBit(first) - 1));
+        }
+        return ranges.toString();
+    }
+
+    private static int decodeMember(String member) {
+        return member.startsWith("\\x{")
+                ? Integer.parseInt(member, 3, member.length() - 1, 16)
+                : member.codePointBefore(member.length());
     }
 
     private static String translateEscape(String escape, boolean isInBracket) {

@@ -24,6 +24,9 @@ final class RegularExpression {
     /** Each enclosing repetition with groups copies an instruction. The bytes above cover this many levels. */
     private static final int AUTOMATON_LEVEL_COUNT = 10;
 
+    /** The ranges of all letters in Unicode. */
+    private static final long LETTER_CLASS_BYTES = 8 << 10;
+
     private static final Pattern REPETITION_BOUND = Pattern.compile("\\{(?:\\d+,)?(\\d{1,4}),?}");
     private static final Cache<Source, RegularExpression> CACHE = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_BYTES)
@@ -32,7 +35,11 @@ final class RegularExpression {
             .executor(Runnable::run)
             .build();
 
-    private record Source(String text, boolean ignoresCase, boolean isCorrected, boolean splitsGroups) {}
+    private record Source(String text, boolean ignoresCase, int revision, boolean splitsGroups) {
+        boolean isCorrected() {
+            return revision >= ScalarFunction.CORRECTED_REVISION;
+        }
+    }
 
     /** Upper bounds of the compiled program. */
     private record ProgramSize(long instructionCount, long groupCount) {
@@ -40,7 +47,11 @@ final class RegularExpression {
         long estimateBytes(Source source) {
             long maxDepth = source.splitsGroups() ? Math.min(groupCount, RegexSyntax.MAX_DEPTH) : 0;
             long automatonBytes = AUTOMATON_BYTES_PER_INSTRUCTION * Math.ceilDiv(maxDepth, AUTOMATON_LEVEL_COUNT);
-            return 1024 + instructionCount * (160 + 2 * Long.BYTES * groupCount + automatonBytes);
+            long letterClassCount =
+                    source.revision() < ScalarFunction.UNICODE_CASE_REVISION ? 0 : countLetterClasses(source.text());
+            return 1024
+                    + LETTER_CLASS_BYTES * letterClassCount
+                    + instructionCount * (160 + 2 * Long.BYTES * groupCount + automatonBytes);
         }
     }
 
@@ -53,7 +64,7 @@ final class RegularExpression {
 
     private RegularExpression(Source source) {
         size = checkSize(source);
-        RegexTranslation translation = new RegexTranslation(source.text(), source.ignoresCase(), source.isCorrected());
+        RegexTranslation translation = new RegexTranslation(source.text(), source.ignoresCase(), source.revision());
         hasMixedGreediness = translation.hasGreedyPart() && translation.hasReluctantPart();
         pattern = compilePattern(
                 translation.getOutput(), translation.hasReluctantPart(), source.ignoresCase() && !source.isCorrected());
@@ -73,13 +84,13 @@ final class RegularExpression {
         }
     }
 
-    static RegularExpression compile(String text, boolean ignoresCase, boolean isCorrected) {
-        return compile(new Source(text, ignoresCase, isCorrected, false));
+    static RegularExpression compile(String text, boolean ignoresCase, int revision) {
+        return compile(new Source(text, ignoresCase, revision, false));
     }
 
     /** Like {@link #compile}, for a caller of {@link #findGroupBounds}. */
-    static RegularExpression compileWithGroups(String text, boolean ignoresCase, boolean isCorrected) {
-        return compile(new Source(text, ignoresCase, isCorrected, isCorrected));
+    static RegularExpression compileWithGroups(String text, boolean ignoresCase, int revision) {
+        return compile(new Source(text, ignoresCase, revision, revision >= ScalarFunction.CORRECTED_REVISION));
     }
 
     private static RegularExpression compile(Source source) {
@@ -126,6 +137,19 @@ final class RegularExpression {
         return IntStream.rangeClosed(0, matcher.groupCount())
                 .flatMap(group -> IntStream.of(matcher.start(group), matcher.end(group)))
                 .toArray();
+    }
+
+    /** Returns an upper bound. */
+    private static long countLetterClasses(String text) {
+        long count = 0;
+        for (int index = 1; index < text.length(); index++) {
+            char previous = text.charAt(index - 1);
+            char current = text.charAt(index);
+            count += ((previous == '\\' && (current == 'w' || current == 'W')) || (previous == '[' && current == ':'))
+                    ? 1
+                    : 0;
+        }
+        return count;
     }
 
     private CharSequence meterText(String text) {

@@ -23,6 +23,9 @@ public record ScalarFunction(
     public static final int FIRST_REVISION = 1;
     public static final int CORRECTED_REVISION = 2;
 
+    /** Only a database that folds the case of all Unicode letters binds to this one. */
+    public static final int UNICODE_CASE_REVISION = 3;
+
     /** Returns the name by which stored expressions refer to this overload, such as {@code round(numeric,int4)}. */
     public String getSignature() {
         return parameterTypes.stream()

@@ -51,7 +51,12 @@ final class QueryConverter {
 
     static List<QuerySyntax.NamedQuery> convertWithClause(GrammarNode parent) {
         List<QuerySyntax.NamedQuery> commonTables = parent.readClause(
-                        "withClause", tokens -> tokens.readList(QueryConverter::parseCommonTable), "with")
+                        "withClause",
+                        tokens -> {
+                            boolean mayRecurse = tokens.peek(1).isName() && tokens.accept("recursive");
+                            return tokens.readList(_ -> parseCommonTable(tokens, mayRecurse));
+                        },
+                        "with")
                 .orElse(List.of());
         Set<String> names = new HashSet<>();
         for (QuerySyntax.NamedQuery table : commonTables) {
@@ -64,10 +69,7 @@ final class QueryConverter {
         return commonTables;
     }
 
-    private static QuerySyntax.NamedQuery parseCommonTable(TokenCursor tokens) {
-        if (tokens.isAt("recursive") && tokens.peek(1).isName()) {
-            throw tokens.createUnsupportedError("WITH RECURSIVE");
-        }
+    private static QuerySyntax.NamedQuery parseCommonTable(TokenCursor tokens, boolean mayRecurse) {
         TableAlias alias = new TableAlias(tokens.readName(), tokens.readOptionalNames());
         tokens.expect("as");
         QuerySyntax.Materialization materialization = tokens.accept("not", "materialized")
@@ -75,7 +77,7 @@ final class QueryConverter {
                 : tokens.accept("materialized")
                         ? QuerySyntax.Materialization.ALWAYS
                         : QuerySyntax.Materialization.DEFAULT;
-        return new QuerySyntax.NamedQuery(alias, materialization, parseSubquery(tokens));
+        return new QuerySyntax.NamedQuery(alias, mayRecurse, materialization, parseSubquery(tokens));
     }
 
     private static QuerySyntax convertBody(GrammarNode node) {

@@ -124,11 +124,11 @@ public final class ExpressionPrinter {
             case "concat_ws", "format" ->
                 Stream.concat(Stream.of(arguments.getFirst()), array.elements().stream())
                         .toList();
-            case "jsonb_build_object", "jsonb_build_array" ->
+            case "jsonb_build_object", "jsonb_build_array", "json_build_object", "json_build_array" ->
                 Lists.transform(
                         array.elements(),
                         element -> element instanceof Expression.Call call
-                                        && call.function().startsWith("to_jsonb(")
+                                        && call.function().startsWith("to_json")
                                 ? call.arguments().getFirst()
                                 : element);
             default -> arguments;

@@ -140,6 +140,19 @@ public sealed interface Plan extends EncodedAs<StoredPlan> {
         }
     }
 
+    /**
+     * WITH RECURSIVE: the rows of {@code initial}, then those that {@code step} derives from the previous ones, until there are none.
+     *
+     * @param name that of the {@link SystemScan} by which {@code step} reads the previous rows
+     * @param isDistinct whether a row that has already been output is discarded
+     */
+    record Recursion(String name, Plan initial, Plan step, boolean isDistinct) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return initial.types();
+        }
+    }
+
     /** Orders the rows. Filter, Project and Limit preserve the order. In a view it occurs only below a Limit. */
     record Sort(Plan input, List<SortKey> keys) implements Plan {
         @Override

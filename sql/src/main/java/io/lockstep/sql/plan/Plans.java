@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Builds, inspects and rewrites plan trees. */
 public final class Plans {
@@ -125,6 +126,13 @@ public final class Plans {
         return expressions.stream().anyMatch(expression -> Expressions.anyMatch(expression, predicate));
     }
 
+    /** Returns whether {@code root} or one of its subqueries has a node that satisfies {@code predicate}. */
+    public static boolean containsNode(Plan root, Predicate<Plan> predicate) {
+        return predicate.test(root)
+                || Stream.concat(getSubqueries(root).stream(), getInputs(root).stream())
+                        .anyMatch(child -> containsNode(child, predicate));
+    }
+
     /** Returns whether {@code plan} reads the outer row of the subquery that contains it. */
     public static boolean isCorrelated(Plan plan) {
         return getExpressions(plan).stream().anyMatch(Expressions::isCorrelated)
@@ -198,6 +206,9 @@ public final class Plans {
                         mapAll(node.groupKeys(), expressions),
                         mapAll(node.aggregates(), call -> mapCall(call, expressions)));
             case Plan.Materialize node -> new Plan.Materialize(inputs.apply(node.input()), node.sharing(), node.id());
+            case Plan.Recursion node ->
+                new Plan.Recursion(
+                        node.name(), inputs.apply(node.initial()), inputs.apply(node.step()), node.isDistinct());
             case Plan.Distinct node -> new Plan.Distinct(inputs.apply(node.input()));
             case Plan.UnionAll node -> new Plan.UnionAll(mapAll(node.inputs(), inputs));
             case Plan.Sort node -> new Plan.Sort(inputs.apply(node.input()), node.keys());

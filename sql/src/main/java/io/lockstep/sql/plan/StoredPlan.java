@@ -50,6 +50,8 @@ public sealed interface StoredPlan {
     record Window(Plan input, Plan.RankFunction function, List<Integer> partitionColumns, List<SortKey> order)
             implements StoredPlan {}
 
+    record Recursion(String name, Plan initial, Plan step, boolean isDistinct) implements StoredPlan {}
+
     record Materialize(Plan input, Plan.Sharing sharing, int id) implements StoredPlan {}
 
     static StoredPlan fromPlan(Plan plan) {
@@ -69,6 +71,7 @@ public sealed interface StoredPlan {
             case Plan.UnionAll node -> new UnionAll(node.inputs());
             case Plan.Sort node -> new Sort(node.input(), node.keys());
             case Plan.Limit node -> new Limit(node.input(), node.count(), node.offset());
+            case Plan.Recursion node -> new Recursion(node.name(), node.initial(), node.step(), node.isDistinct());
             case Plan.Window node -> new Window(node.input(), node.function(), node.partitionColumns(), node.order());
         };
     }
@@ -91,6 +94,7 @@ public sealed interface StoredPlan {
             case UnionAll node -> new Plan.UnionAll(node.inputs());
             case Sort node -> new Plan.Sort(node.input(), node.keys());
             case Limit node -> new Plan.Limit(node.input(), node.count(), node.offset());
+            case Recursion node -> new Plan.Recursion(node.name(), node.initial(), node.step(), node.isDistinct());
             case Window node -> new Plan.Window(node.input(), node.function(), node.partitionColumns(), node.order());
         };
     }

@@ -38,8 +38,8 @@ public sealed interface QuerySyntax {
     /** FOR UPDATE or one of its weaker forms, with the name after OF. */
     record Locking(QuerySyntax body, @Nullable String relation) implements QuerySyntax {}
 
-    /** A common table expression. */
-    record NamedQuery(TableAlias alias, Materialization materialization, QuerySyntax definition) {}
+    /** A common table expression. If {@code mayRecurse}, its definition can refer to it. */
+    record NamedQuery(TableAlias alias, boolean mayRecurse, Materialization materialization, QuerySyntax definition) {}
 
     /** Whether a {@link NamedQuery} has no option, MATERIALIZED or NOT MATERIALIZED. */
     enum Materialization {

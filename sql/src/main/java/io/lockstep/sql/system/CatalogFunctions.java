@@ -91,12 +91,7 @@ final class CatalogFunctions {
                 (namespace, arguments) -> DatabaseDescriber.getRoleNames(namespace.catalog())
                         .getOrDefault((Long) arguments[0], "unknown (OID=" + arguments[0] + ")"));
         // The system relations hold expressions as SQL text already.
-        functions.put(
-                "pg_get_expr",
-                (namespace, arguments) -> (findRelation(namespace, arguments[1]) instanceof Table table
-                                && !namespace.listSearchedSchemas().equals(Namespace.DEFAULT_SEARCH_PATH))
-                        ? new Definitions(namespace).reprintExpression(table, (String) arguments[0])
-                        : arguments[0]);
+        functions.put("pg_get_expr", (_, arguments) -> arguments[0]);
         functions.put(
                 "pg_get_viewdef",
                 (namespace, arguments) -> findRelation(namespace, arguments[0]) instanceof View view

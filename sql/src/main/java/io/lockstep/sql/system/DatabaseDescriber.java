@@ -41,7 +41,10 @@ final class DatabaseDescriber {
     private DatabaseDescriber() {}
 
     static void describe(Catalog catalog, SystemRows rows) {
-        rows.addRow("pg_database").set("oid", SystemCatalog.DATABASE_OID).set("datname", "lockstep");
+        rows.addRow("pg_database")
+                .set("oid", SystemCatalog.DATABASE_OID)
+                .set("datname", "lockstep")
+                .set("datctype", catalog.getDatabase().getCharacterType());
         rows.addRow("pg_am").set("oid", HEAP_METHOD_OID).set("amname", "heap").set("amtype", "t");
         rows.addRow("pg_am").set("oid", BTREE_METHOD_OID).set("amname", "btree").set("amtype", "i");
         rows.addRow("pg_collation").set("oid", DEFAULT_COLLATION_OID).set("collname", "default");

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.lockstep.sql.Identifiers;
-import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Namespace;
 import io.lockstep.sql.catalog.Sequence;
@@ -37,22 +36,6 @@ record Definitions(Namespace namespace) {
         return column.defaultValue() == null
                 ? null
                 : createPrinter(table).print(Expressions.rewrite(column.defaultValue(), this::restoreSpelling));
-    }
-
-    /** Prints a default or check of {@code table} again, which the system relations hold as {@code text} for the default search path. */
-    String reprintExpression(Table table, String text) {
-        Definitions original = new Definitions(new Namespace(namespace.catalog(), Namespace.DEFAULT_SEARCH_PATH));
-        for (int ordinal : table.getVisibleColumns()) {
-            if (text.equals(original.printDefault(table, ordinal))) {
-                return requireNonNull(printDefault(table, ordinal));
-            }
-        }
-        return table.checks().stream()
-                .map(CheckConstraint::condition)
-                .filter(condition -> text.equals(original.createPrinter(table).print(condition)))
-                .findFirst()
-                .map(createPrinter(table)::print)
-                .orElse(text);
     }
 
     /** Undoes what binding a default added: assignment casts, and ids in place of relation names. */

@@ -70,6 +70,7 @@ final class RelationDescriber {
                 .set("relnatts", table.columns().size())
                 .set("relchecks", table.checks().size())
                 .set("relhastriggers", hasTriggers);
+        rows.addRow("pg_statio_all_tables").set("relid", table.id()).setName("schemaname", "relname", table.name());
         rows.addRow("pg_tables")
                 .setName("schemaname", "tablename", table.name())
                 .set("tableowner", owner)

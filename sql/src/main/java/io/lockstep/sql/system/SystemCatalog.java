@@ -6,6 +6,8 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.HashBiMap;
+import com.google.common.collect.ImmutableSet;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Declaration;
 import io.lockstep.sql.catalog.Namespace;
@@ -27,6 +29,10 @@ public final class SystemCatalog {
                     .maximumSize(2)
                     .build(CacheLoader.from(_ -> new ConcurrentHashMap<>()));
 
+    /** These hold definitions as text, whose names depend on the search path. */
+    private static final ImmutableSet<String> RELATIONS_WITH_SQL = Identifiers.splitWords(
+            "pg_catalog.pg_attrdef pg_catalog.pg_constraint pg_catalog.pg_index pg_catalog.pg_indexes pg_catalog.pg_matviews information_schema.columns");
+
     private final Catalog catalog;
 
     public SystemCatalog(Catalog catalog) {
@@ -43,17 +49,21 @@ public final class SystemCatalog {
      * Returns the rows of the relation {@code qualifiedName}, which must not be modified, or null if it is not served here.
      * Thread-safe. The first call for a catalog version describes all its relations.
      */
-    public @Nullable List<Object[]> getRows(String qualifiedName) {
+    public @Nullable List<Object[]> getRows(List<String> searchPath, String qualifiedName) {
         SystemRelation relation = SystemRelation.BY_NAME.get(qualifiedName);
-        return relation == null
-                ? null
+        if (relation == null) {
+            return null;
+        }
+        Namespace namespace = new Namespace(catalog, searchPath);
+        return (RELATIONS_WITH_SQL.contains(qualifiedName)
+                        && !namespace.listSearchedSchemas().equals(Namespace.DEFAULT_SEARCH_PATH))
+                ? computeRows(namespace, relation)
                 : ROWS_BY_RELATION_NAME
                         .getUnchecked(catalog)
-                        .computeIfAbsent(qualifiedName, _ -> computeRows(relation));
+                        .computeIfAbsent(qualifiedName, _ -> computeRows(namespace, relation));
     }
 
-    private List<Object[]> computeRows(SystemRelation relation) {
-        Namespace namespace = new Namespace(catalog, Namespace.DEFAULT_SEARCH_PATH);
+    private List<Object[]> computeRows(Namespace namespace, SystemRelation relation) {
         SystemRows rows = new SystemRows(namespace, relation);
         DatabaseDescriber.describe(catalog, rows);
         new RelationDescriber(namespace, rows).describe();

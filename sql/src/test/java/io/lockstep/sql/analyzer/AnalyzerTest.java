@@ -31,7 +31,6 @@ final class AnalyzerTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r | WITH RECURSIVE
             WITH d AS (DELETE FROM o RETURNING *) SELECT * FROM d | data-modifying
             WITH r AS (SELECT random()) SELECT * FROM r a, r b | volatile
             WITH r AS (SELECT random() x) SELECT (SELECT x + id FROM r) FROM p | volatile
@@ -51,7 +50,6 @@ final class AnalyzerTest {
             SELECT interval '1' day | DAY
             SELECT age(at) FROM o | function age
             SELECT to_char(id, '999') FROM p | function to_char
-            SELECT name::json -> 'a' FROM p | operator json
             SELECT name::inet FROM p | type inet
             SELECT (SELECT 1 FROM o LEFT JOIN generate_series(1, id) g ON true) FROM p | lateral reference
             CREATE TABLE n (id bpchar PRIMARY KEY) | character without a length

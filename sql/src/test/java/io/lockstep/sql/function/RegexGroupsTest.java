@@ -26,7 +26,8 @@ final class RegexGroupsTest {
             strings = {"(x|[!-[:alpha:])]", "(x|y)[!-[:alpha:][](a)]", "(x|y)[!-[:alpha:]]", "(x|[!-[:alpha:]()])"})
     void keepsLibraryDivisionIfTokensDiffer(String regex) {
         for (String text : List.of("x]", "xaa", "xa]")) {
-            RegularExpression expression = RegularExpression.compileWithGroups(regex, false, true);
+            RegularExpression expression =
+                    RegularExpression.compileWithGroups(regex, false, ScalarFunction.CORRECTED_REVISION);
             Matcher matcher = expression.createMatcher(text);
             if (matcher.find()) {
                 assertThat(expression.findGroupBounds(matcher, text))
@@ -54,7 +55,8 @@ final class RegexGroupsTest {
     }
 
     private static int[] findBounds(String regex, String text) {
-        RegularExpression expression = RegularExpression.compileWithGroups(regex, false, true);
+        RegularExpression expression =
+                RegularExpression.compileWithGroups(regex, false, ScalarFunction.CORRECTED_REVISION);
         Matcher matcher = expression.createMatcher(text);
         assertThat(matcher.find()).isTrue();
         return expression.findGroupBounds(matcher, text);

@@ -16,7 +16,8 @@ final class RegularExpressionTest {
     @ParameterizedTest
     @ValueSource(strings = {"(a)\\1", "a(?=b)", "(?<!a)b", "(?m)^a", "\\ma", "(.*?)(\\d+)", "a+?|b"})
     void refusesPatternThatWouldMatchDifferently(String regex) {
-        assertThatThrownBy(() -> RegularExpression.compile(regex, true, true).createMatcher(""))
+        assertThatThrownBy(() -> RegularExpression.compile(regex, true, ScalarFunction.CORRECTED_REVISION)
+                        .createMatcher(""))
                 .isInstanceOfSatisfying(
                         SqlException.class,
                         error -> assertThat(error.error().sqlState()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED));
@@ -24,19 +25,24 @@ final class RegularExpressionTest {
 
     @Test
     void acceptsLongestBracketExpression() {
-        assertThat(RegularExpression.compile("[" + "a".repeat(9_998) + "]", false, true)
+        assertThat(RegularExpression.compile("[" + "a".repeat(9_998) + "]", false, ScalarFunction.CORRECTED_REVISION)
                         .occursIn("a"))
                 .isTrue();
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
+    @ValueSource(
+            ints = {
+                ScalarFunction.FIRST_REVISION,
+                ScalarFunction.CORRECTED_REVISION,
+                ScalarFunction.UNICODE_CASE_REVISION
+            })
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void caseInsensitiveEscapeOfEveryCasedLetterMatchesItself(boolean isCorrected) {
+    void caseInsensitiveEscapeOfEveryCasedLetterMatchesItself(int revision) {
         IntStream.rangeClosed(1, Character.MAX_CODE_POINT)
                 .filter(codePoint -> Character.toLowerCase(codePoint) != Character.toUpperCase(codePoint))
                 .forEach(codePoint -> assertThat(
-                                RegularExpression.compile("\\U%08x".formatted(codePoint), true, isCorrected)
+                                RegularExpression.compile("\\U%08x".formatted(codePoint), true, revision)
                                         .occursIn(Character.toString(codePoint)))
                         .isTrue());
     }

@@ -23,12 +23,22 @@ public final class TestPostgres implements AutoCloseable {
     private TestPostgres() throws IOException {}
 
     public static TestPostgres start() throws IOException {
+        return start(/* foldsUnicodeCase= */ true);
+    }
+
+    public static TestPostgres start(boolean foldsUnicodeCase) throws IOException {
         TestPostgres server = new TestPostgres();
         if (IS_ROOT) {
             Commands.run("chown", "nobody", server.directory.toString()).requireSuccess();
         }
         server.runServerProgram(
-                "initdb", "--username=postgres", "--auth=trust", "--encoding=UTF8", "--locale=C", "--no-sync");
+                "initdb",
+                "--username=postgres",
+                "--auth=trust",
+                "--encoding=UTF8",
+                "--locale=C",
+                "--lc-ctype=" + (foldsUnicodeCase ? "C.UTF-8" : "C"),
+                "--no-sync");
         Runtime.getRuntime().addShutdownHook(server.shutdownHook);
         server.runServerProgram(
                 "pg_ctl",

@@ -37,6 +37,17 @@ abstract class ClientTestBase {
         }
     }
 
+    /** Installs the packages of the lock file, with the scripts, into a directory of the build, and returns that. */
+    static Path installNodeClients(String directoryName) {
+        Path installDirectory = Commands.PROJECT_ROOT.resolve("testing/target").resolve(directoryName);
+        Commands.run("cp", "-R", RESOURCE_DIRECTORY + "/node/.", installDirectory.toString())
+                .requireSuccess();
+        Commands.run(new ProcessBuilder("npm", "ci", "--ignore-scripts", "--no-audit")
+                        .directory(installDirectory.toFile()))
+                .requireSuccess();
+        return installDirectory;
+    }
+
     /** Runs a script with Debian's interpreter, for which the psycopg packages are installed. */
     static void runPython(String scriptName, String... urls) {
         List<String> command = Lists.newArrayList(

@@ -9,12 +9,7 @@ final class NodePostgresIT extends ClientTestBase {
     @Test
     void runsDriverFeaturesAndReadsItsWrites() {
 
-        Path installDirectory = Commands.PROJECT_ROOT.resolve("testing/target/node-client");
-        Commands.run("cp", "-R", RESOURCE_DIRECTORY + "/node/.", installDirectory.toString())
-                .requireSuccess();
-        Commands.run(new ProcessBuilder("npm", "ci", "--ignore-scripts", "--no-audit")
-                        .directory(installDirectory.toFile()))
-                .requireSuccess();
+        Path installDirectory = installNodeClients("node-client");
         Commands.run("node", installDirectory.resolve("check.mjs").toString(), cluster.getUrl(0), cluster.getUrl(2))
                 .requireSuccess();
     }

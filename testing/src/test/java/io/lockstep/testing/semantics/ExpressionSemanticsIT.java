@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.analyzer.Analyzer;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Declaration;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.function.EvaluationContext;
@@ -32,8 +33,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
@@ -43,42 +44,55 @@ class ExpressionSemanticsIT {
     private static final int COPY_VALUE_OFFSET = 19 + Short.BYTES + Integer.BYTES;
 
     @ParameterizedTest
-    @ValueSource(strings = {"UTC", "America/New_York"})
-    void evaluatesExpressionsLikePostgres(String timeZone) throws Exception {
-        compareWithPostgres(StatementTemplates.readStatements("expressions.txt"), timeZone);
+    @CsvSource({"UTC, true", "UTC, false", "America/New_York, true"})
+    void evaluatesExpressionsLikePostgres(String timeZone, boolean foldsUnicodeCase) throws Exception {
+        compareWithPostgres(StatementTemplates.readStatements("expressions.txt"), timeZone, foldsUnicodeCase);
     }
 
-    @Test
-    void evaluatesRandomPatternsLikePostgres() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void evaluatesRandomPatternsLikePostgres(boolean foldsUnicodeCase) throws Exception {
         RandomPatterns patterns = new RandomPatterns(Long.getLong("patterns.seed", 1));
         compareWithPostgres(
                 Stream.generate(patterns::drawExpression)
+                        .filter(expression -> !foldsUnicodeCase || !hasWordBoundary(expression))
                         .limit(Integer.getInteger("patterns.count", 10_000))
                         .toList(),
-                "UTC");
+                "UTC",
+                foldsUnicodeCase);
     }
 
-    @Test
-    void dividesMatchesAmongGroupsLikePostgres() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dividesMatchesAmongGroupsLikePostgres(boolean foldsUnicodeCase) throws Exception {
         RandomPatterns patterns = new RandomPatterns(Long.getLong("patterns.seed", 1));
         compareWithPostgres(
                 Stream.generate(patterns::drawGroupExtraction)
+                        .filter(expression -> !foldsUnicodeCase || !hasWordBoundary(expression))
                         .limit(Integer.getInteger("patterns.count", 10_000))
                         .toList(),
-                "UTC");
+                "UTC",
+                foldsUnicodeCase);
     }
 
-    private static void compareWithPostgres(List<String> expressions, String timeZone) throws Exception {
+    /** Word boundaries know only ASCII letters, as docs/functions.md says. */
+    private static boolean hasWordBoundary(String expression) {
+        return expression.contains("\\y") || expression.contains("\\Y");
+    }
+
+    private static void compareWithPostgres(List<String> expressions, String timeZone, boolean foldsUnicodeCase)
+            throws Exception {
+        Catalog catalog = Catalog.EMPTY.withDefinitions(List.of(new Declaration.Database(Map.of(), foldsUnicodeCase)));
         List<String> differences = new ArrayList<>();
         int valueCount = 0;
-        try (TestPostgres postgres = TestPostgres.start();
+        try (TestPostgres postgres = TestPostgres.start(foldsUnicodeCase);
                 Connection connection = postgres.connect();
                 Statement statement = connection.createStatement()) {
             statement.setEscapeProcessing(false);
             statement.execute("SET TIME ZONE '" + timeZone + "'");
             for (String expression : expressions) {
                 String expected = evaluateInPostgres(statement, "SELECT " + expression);
-                String actual = evaluateInProcess("SELECT " + expression, TimeZones.parse(timeZone));
+                String actual = evaluateInProcess(catalog, "SELECT " + expression, TimeZones.parse(timeZone));
                 valueCount += expected.matches("[0-9A-Z]{5}") ? 0 : 1;
                 if (!actual.equals(expected)) {
                     differences.add("%n%s: expected %s, actual %s".formatted(expression, expected, actual));
@@ -111,7 +125,7 @@ class ExpressionSemanticsIT {
         }
     }
 
-    private static String evaluateInProcess(String query, ZoneId zone) {
+    private static String evaluateInProcess(Catalog catalog, String query, ZoneId zone) {
         EvaluationContext context = new EvaluationContext() {
             @Override
             public ZoneId getTimeZone() {
@@ -119,7 +133,7 @@ class ExpressionSemanticsIT {
             }
         };
         try {
-            Plan plan = ((Command.Query) new Analyzer(Catalog.EMPTY, Map.of(), context)
+            Plan plan = ((Command.Query) new Analyzer(catalog, Map.of(), context)
                             .analyze(SqlParser.parse(query), List.of())
                             .command())
                     .plan();

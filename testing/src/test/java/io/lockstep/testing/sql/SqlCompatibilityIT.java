@@ -52,6 +52,7 @@ final class SqlCompatibilityIT {
         "enums, simple",
         "enums, extended",
         "schemas, simple",
+        "recursion-and-json, simple",
         "edge-cases, simple"
     })
     void matchesPostgres(String scriptName, String queryMode) throws Exception {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.TestCluster;
+import io.lockstep.testing.session.SqlSession;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,11 +61,20 @@ class BackupIT {
                     .hasMessageContaining("foreign key");
             assertThatThrownBy(() -> target.execute("SET lockstep.token = '" + oldToken + "'"))
                     .hasFieldOrPropertyWithValue("SQLState", "22023");
-            DriverManager.getConnection(
-                            "jdbc:postgresql://127.0.0.1:" + target.getSqlPort(0) + "/lockstep",
-                            "reader",
-                            "example-password")
-                    .close();
+            try (SqlSession reader = new SqlSession(DriverManager.getConnection(
+                    "jdbc:postgresql://127.0.0.1:" + target.getSqlPort(0) + "/lockstep",
+                    "reader",
+                    "example-password"))) {
+                assertThat(reader.query("SELECT count(*), current_setting('lock_timeout'), lower('É') FROM memos"))
+                        .isEqualTo("2,3s,é");
+                assertThatThrownBy(() -> reader.execute("TABLE links"))
+                        .hasFieldOrPropertyWithValue("SQLState", "42501");
+            }
+            assertThat(
+                            LatestRows.queryRow(
+                                    target,
+                                    "SELECT min, history, obj_description('sales.bills'::regclass), nextval('sales.bills_id_seq') FROM sales.first_state, sales.bills WHERE state = 'late'"))
+                    .isEqualTo("late|{open}|Unpaid|3");
             assertThat(run("restore", target).output()).contains("needs an empty cluster");
         }
     }
@@ -86,7 +96,16 @@ class BackupIT {
                 "CREATE SEQUENCE pg_class",
                 "SELECT nextval('public.pg_class')",
                 "CREATE USER reader PASSWORD 'example-password'",
-                "GRANT read TO reader");
+                "GRANT SELECT ON memos TO reader",
+                "ALTER USER reader SET lock_timeout = '3s'",
+                "CREATE SCHEMA sales",
+                "CREATE TYPE sales.state AS ENUM ('open', 'closed')",
+                "ALTER TYPE sales.state ADD VALUE 'late' BEFORE 'closed'",
+                "CREATE TABLE sales.bills (state sales.state PRIMARY KEY, id serial, history sales.state[])",
+                "INSERT INTO sales.bills (state, history) VALUES ('late', '{open}')",
+                "INSERT INTO sales.bills (state) VALUES ('closed')",
+                "CREATE MATERIALIZED VIEW sales.first_state AS SELECT min(state) FROM sales.bills",
+                "COMMENT ON TABLE sales.bills IS 'Unpaid'");
     }
 
     /** Inserts rows that each reference the one before, so that every cut holds a gapless prefix. */

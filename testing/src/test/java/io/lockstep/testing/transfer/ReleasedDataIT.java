@@ -148,6 +148,8 @@ class ReleasedDataIT {
             expected.execute(Files.readString(RELEASES.resolve("contents.sql"))
                     .replaceAll("CREATE INDEX.*", "")
                     .replace("MATERIALIZED ", ""));
+            assertThat(LatestRows.queryRow(cluster, "SELECT lower('ÉA'), 'É' ILIKE 'é'"))
+                    .isEqualTo("Éa|f");
             // The deletion retracts rows from the stored operator state.
             for (String sql :
                     List.of("SET lockstep.read_consistency = 'latest'", "DELETE FROM books WHERE shelf = 'shelf 1'")) {
