@@ -26,9 +26,13 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $value }} nodes are {{ $labels.state }}. Restart no other node meanwhile." }
       - alert: LockstepAuditFailing
-        expr: sum(increase(lockstep_audits_total{outcome="failed"}[6h])) > sum(increase(lockstep_audits_total{outcome="equal"}[6h]))
+        expr: max(lockstep_audit_failing_views) > 0
         labels: { severity: warning }
-        annotations: { summary: "Most audits do not finish. The node logs say why." }
+        annotations: { summary: "The audit of {{ $value }} views fails. lockstep.audit_status says why." }
+      - alert: LockstepAuditOverdue
+        expr: max(lockstep_audit_overdue_views) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} views have not been audited for twice audit_pass_seconds. See lockstep.audit_status." }
       - alert: LockstepRefusals
         expr: sum by (sqlstate) (rate(lockstep_gateway_errors_total{sqlstate=~"53000|55P03|57P03|08007"}[5m])) > 1
         for: 2m

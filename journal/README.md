@@ -64,7 +64,8 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [The stable cut](design/stable-cut.md)
 - [Fully replicated against partitioned views](design/view-partitions.md)
 - [Memory bounds of view replicas and audits](design/view-memory-bounds.md)
-- [Auditing views against their tables](design/audit.md)
+- [Auditing views against their tables](design/audit.md): its distribution and pacing are **superseded** by [stored exchanges](design/audit-jobs.md)
+- [An audit that scales: stored exchanges, shared scans and a paced pass](design/audit-jobs.md)
 
 ### SQL and clients
 

@@ -4,9 +4,10 @@
  * @typedef {{view_name: string, shard_id: number, cut: number, applied_index: number, lag_ms: number, replica_count: number}} Position
  * @typedef {{view_name: string, state: string, rows_done: number, rows_total: number, failure: string | null, read_error: string | null}} Build
  * @typedef {{view_name: string, row_count: number, mismatch_count: number, finished_at: number}} Audit
+ * @typedef {{view_name: string, is_overdue: boolean, failure: string | null, jobs_done: number | null, jobs_total: number | null}} AuditStatus
  * @typedef {{nodes?: ClusterNode[], shards?: Shard[], positions?: Position[], builds?: Build[], audits?: Audit[],
- *   error?: string, read_count: number, write_count: number, read_p99_ms?: number, write_p99_ms?: number}} Status
- * @typedef {{name: string, positions: Position[], audit?: Audit, build?: Build, readError?: string | null, failure?: string | null}} View
+ *   audit_status?: AuditStatus[], error?: string, read_count: number, write_count: number, read_p99_ms?: number, write_p99_ms?: number}} Status
+ * @typedef {{name: string, positions: Position[], audit?: Audit, auditStatus?: AuditStatus, build?: Build, readError?: string | null, failure?: string | null}} View
  * @typedef {"good" | "warning" | "bad"} Severity
  */
 
@@ -49,11 +50,12 @@ function renderTable(id, rows) {
 }
 
 /** @param {Status} status @returns {View[]} */
-function listViews({ builds = [], positions = [], audits = [] }) {
+function listViews({ builds = [], positions = [], audits = [], audit_status = [] }) {
   return [...new Set(builds.map((build) => build.view_name))].map((name) => ({
     name,
     positions: positions.filter((position) => position.view_name === name),
     audit: audits.find((audit) => audit.view_name === name),
+    auditStatus: audit_status.find((status) => status.view_name === name),
     build: builds.find((build) => build.view_name === name && build.state === "building"),
     readError: builds.find((build) => build.view_name === name && build.read_error)?.read_error,
     failure: builds.find((build) => build.view_name === name && build.failure)?.failure,
@@ -95,6 +97,8 @@ function createHealthLabel({ error, shards = [], nodes = [] }, views) {
     ],
     ["bad", "Views that are not maintained", findViews((view) => view.failure && isLagging(view))],
     ["warning", "Views with a failed replica", findViews((view) => view.failure)],
+    ["warning", "Views whose audit fails", findViews((view) => view.auditStatus?.failure)],
+    ["warning", "Views whose audit is overdue", findViews((view) => view.auditStatus?.is_overdue)],
     ["warning", "Views that lag", findViews(isLagging)],
     [
       "warning",
@@ -133,9 +137,16 @@ function describeAudit(audit) {
     : createLabel("bad", `${audit.mismatch_count} differences at ${time}`);
 }
 
+/** @param {AuditStatus | undefined} status */
+function describeAuditStatus(status) {
+  if (status?.failure) return createLabel("warning", ` The audit fails: ${status.failure}`);
+  if (status?.is_overdue) return createLabel("warning", " The audit is overdue");
+  return status?.jobs_total ? ` (next: ${status.jobs_done} of ${status.jobs_total} jobs)` : "";
+}
+
 /** @param {View} view @param {Shard[]} shards */
 function createViewCells(view, shards) {
-  const { name, positions, audit, build } = view;
+  const { name, positions, audit, auditStatus, build } = view;
   return [
     name,
     createLabel(...describeState(view)),
@@ -143,7 +154,7 @@ function createViewCells(view, shards) {
     positions[0]?.cut.toLocaleString() ?? "",
     positions.length > 0 ? `${positions[0].lag_ms} ms` : "",
     createElement("span", {}, ...positions.map((position) => createShardMark(position, shards, view))),
-    describeAudit(audit),
+    createElement("span", {}, describeAudit(audit), describeAuditStatus(auditStatus)),
     build ? createElement("progress", { max: Math.max(1, build.rows_total), value: build.rows_done }) : "complete",
   ];
 }

@@ -1,6 +1,10 @@
 package io.lockstep.audit;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.audit.worker.AuditMemory;
 import io.lockstep.protocol.audit.AuditClient;
+import io.lockstep.protocol.audit.AuditPlacement;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.ControllerClient;
 import io.lockstep.protocol.shard.ShardScanner;
@@ -10,18 +14,10 @@ import io.lockstep.runtime.Address;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 
-/**
- * The collaborators of the audits on one event loop.
- *
- * @param backgroundExecutor runs the slices of all background audits on {@code loop}
- * @param detailedExecutor the same for detailed audits
- */
+/** The collaborators of a node's coordinator. */
 record AuditContext(
         NodeRuntime runtime,
-        Address address,
         EventLoop loop,
-        ThrottledExecutor backgroundExecutor,
-        ThrottledExecutor detailedExecutor,
         ClusterView cluster,
         ControllerClient controller,
         ShardScanner scanner,
@@ -30,7 +26,12 @@ record AuditContext(
         AuditClient workers,
         AuditMemory memory) {
 
-    ThrottledExecutor getExecutor(boolean isBackground) {
-        return isBackground ? backgroundExecutor : detailedExecutor;
+    boolean isCoordinator() {
+        Address coordinator = AuditPlacement.findCoordinator(cluster.metadata());
+        return cluster.isConnected() && coordinator != null && coordinator.nodeId() == runtime.nodeId();
+    }
+
+    long getTargetPassNanos() {
+        return SECONDS.toNanos(cluster.metadata().settings().auditPassSeconds());
     }
 }

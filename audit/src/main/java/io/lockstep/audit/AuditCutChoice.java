@@ -33,15 +33,19 @@ final class AuditCutChoice {
 
     static void chooseCut(AuditContext context, int relationId, Consumer<Cut> onChosen) {
         Cut latest = context.cluster().latestCut();
-        List<Dataflow> merging = context.cluster().metadata().dataflows().listByRelation(relationId).stream()
-                .filter(dataflow -> dataflow.state() == Dataflow.State.ACTIVE && skipsCut(dataflow, latest))
-                .toList();
+        List<Dataflow> merging = listSkippingDataflows(context, relationId, latest);
         if (merging.isEmpty()) {
             onChosen.accept(latest);
         } else {
             Dataflow chosen = merging.get(context.loop().random().nextInt(merging.size()));
             new AuditCutChoice(context, latest.number(), chosen.id(), onChosen).awaitSpanEnd();
         }
+    }
+
+    static List<Dataflow> listSkippingDataflows(AuditContext context, int relationId, Cut cut) {
+        return context.cluster().metadata().dataflows().listByRelation(relationId).stream()
+                .filter(dataflow -> dataflow.state() == Dataflow.State.ACTIVE && skipsCut(dataflow, cut))
+                .toList();
     }
 
     static boolean skipsCut(Dataflow dataflow, Cut cut) {

@@ -1,29 +1,26 @@
 package io.lockstep.audit;
 
-import io.lockstep.protocol.audit.AuditPlacement;
-import io.lockstep.runtime.Address;
+import java.util.function.LongSupplier;
 
-/** How fast an audit runs and how much it finds out. */
-enum AuditMode {
+/** How fast a pass runs and how much it finds out. */
+sealed interface AuditMode {
+    /** Runs on all cores that clients leave, and names the differing rows. */
+    record Detailed() implements AuditMode {}
+
     /**
-     * Uses a few percent of a core. It takes long, so it releases the view replicas' old versions as soon as it has their
-     * digests, and cannot name the differing rows.
+     * Takes long, so it releases the view replicas' old versions as soon as it has their digests, and cannot name the
+     * differing rows. It hands a difference over to {@code verifications}.
+     *
+     * @param rowsPerSecond the current pace of each node
      */
-    BACKGROUND,
-    /** Runs as fast as the load of each node allows, and names the differing rows. */
-    DETAILED;
+    record Background(LongSupplier rowsPerSecond, VerifyQueue verifications) implements AuditMode {}
 
-    boolean isBackground() {
-        return this == BACKGROUND;
+    default boolean isBackground() {
+        return this instanceof Background;
     }
 
     /** Returns the buckets of all partitions together. More buckets only locate a difference more precisely. */
-    int getMaxBucketCount() {
+    default int getMaxBucketCount() {
         return isBackground() ? 1 << 10 : 1 << 16;
-    }
-
-    /** Returns a worker on {@code nodeId}. All background jobs use the same one, and so share its CPU budget. */
-    Address getWorker(int nodeId, long ordinal) {
-        return AuditPlacement.getWorker(nodeId, isBackground() ? 0 : ordinal);
     }
 }

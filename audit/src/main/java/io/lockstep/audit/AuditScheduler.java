@@ -1,49 +1,53 @@
 package io.lockstep.audit;
 
-import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Maps;
 import io.lockstep.protocol.audit.AuditPlacement;
+import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Dataflow;
-import java.util.ArrayList;
-import java.util.Collections;
+import io.lockstep.sql.SqlError;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 
-/** The continuous audit. One node coordinates it, and takes one relation at a time. */
-final class AuditScheduler {
-    private static final Logger LOG = LoggerFactory.getLogger(AuditScheduler.class);
+/** The continuous audit. The coordinator runs one paced pass over all relations at a time. */
+final class AuditScheduler implements AuditPass.Listener {
     private static final long PASS_INTERVAL_NANOS = SECONDS.toNanos(20);
 
-    /** Without a write or a restart, only a hardware fault can change the outcome of a pass. */
-    private static final long IDLE_PASS_INTERVAL_NANOS = HOURS.toNanos(1);
-
-    /** A rebuild, a failover or an overload fails single passes, which needs no operator. */
-    private static final int FAILED_PASSES_BEFORE_WARNING = 3;
-
     private final AuditContext context;
+    private final AuditMonitor monitor;
+    private final AuditMode mode;
+    private final PassPace pace = new PassPace();
     private @Nullable ClusterState verifiedState;
     private long verifiedAtNanos;
-    private int consecutiveFailedPassCount;
     private boolean isPassClean;
 
     /** What changes with every write, rebuild, replica move and restart. */
     private record ClusterState(
             long cutNumber, Map<Long, List<List<Integer>>> replicasByDataflow, Map<Integer, ClusterNode> nodes) {}
 
-    AuditScheduler(AuditContext context) {
+    AuditScheduler(AuditContext context, AuditMonitor monitor, VerifyQueue verifications) {
         this.context = context;
+        this.monitor = monitor;
+        this.mode = new AuditMode.Background(
+                () -> pace.updateRate(context.loop().nowNanos(), context.getTargetPassNanos()), verifications);
     }
 
     void schedulePass() {
         context.loop().schedule(PASS_INTERVAL_NANOS, this::runPass);
+    }
+
+    @Override
+    public void onFinished(int relationId, AuditRecord audit) {
+        isPassClean &= audit.detail().isEmpty();
+    }
+
+    @Override
+    public void onError(int relationId, SqlError error) {
+        isPassClean = false;
     }
 
     private void runPass() {
@@ -52,58 +56,23 @@ final class AuditScheduler {
                 context.cluster().latestCut().number(),
                 Maps.transformValues(metadata.dataflows(), Dataflow::viewNodeIds),
                 metadata.nodes());
-        if (!isCoordinator()
-                || (state.equals(verifiedState)
-                        && context.loop().nowNanos() - verifiedAtNanos < IDLE_PASS_INTERVAL_NANOS)) {
+        // Without a write or a restart, only a hardware fault can change the outcome of a pass.
+        boolean isResting = state.equals(verifiedState)
+                && context.loop().nowNanos() - verifiedAtNanos < context.getTargetPassNanos() - PASS_INTERVAL_NANOS;
+        List<Integer> relationIds = AuditPlacement.listRelationIds(metadata);
+        if (!context.isCoordinator() || isResting || relationIds.isEmpty()) {
             schedulePass();
             return;
         }
-        List<Integer> relationIds = new ArrayList<>(AuditPlacement.listRelationIds(metadata));
-        // With a fixed order, a node that restarts often would never reach the last relations.
-        Collections.shuffle(relationIds, context.loop().random());
         isPassClean = true;
-        Steps.runSequentially(relationIds, this::auditRelation, () -> finishPass(state));
+        pace.startPass(context.loop().nowNanos(), context.getTargetPassNanos());
+        monitor.startPass(mode, relationIds, this, () -> finishPass(state));
     }
 
     private void finishPass(ClusterState state) {
         verifiedState = isPassClean ? state : null;
         verifiedAtNanos = context.loop().nowNanos();
-        consecutiveFailedPassCount = isPassClean ? 0 : consecutiveFailedPassCount + 1;
+        pace.finishPass(verifiedAtNanos, context.getTargetPassNanos());
         schedulePass();
-    }
-
-    private boolean isCoordinator() {
-        return context.cluster().isConnected()
-                && AuditPlacement.listViewNodeIds(context.cluster().metadata())
-                                .indexOf(context.runtime().nodeId())
-                        == 0;
-    }
-
-    private void auditRelation(int relationId, Runnable onDone) {
-        if (!isCoordinator()) {
-            isPassClean = false;
-            context.loop().execute(onDone);
-            return;
-        }
-        RelationAudit.start(
-                context,
-                relationId,
-                AuditMode.BACKGROUND,
-                audit -> {
-                    isPassClean &= audit.detail().isEmpty();
-                    onDone.run();
-                },
-                error -> {
-                    isPassClean = false;
-                    boolean isExpected = RelationAudit.isTransient(error)
-                            && consecutiveFailedPassCount < FAILED_PASSES_BEFORE_WARNING;
-                    LOG.atLevel(isExpected ? Level.DEBUG : Level.WARN)
-                            .log(
-                                    "Could not audit relation {}: {} (SQLSTATE {})",
-                                    relationId,
-                                    error.message(),
-                                    error.sqlState());
-                    onDone.run();
-                });
     }
 }

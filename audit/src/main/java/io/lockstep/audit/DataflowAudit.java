@@ -2,7 +2,9 @@ package io.lockstep.audit;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.lockstep.audit.plan.ReferencePlan;
 import io.lockstep.protocol.audit.AuditMessage;
+import io.lockstep.protocol.audit.AuditStatus;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
@@ -10,62 +12,83 @@ import io.lockstep.protocol.view.ReplicaId;
 import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.sql.SqlError;
-import io.lockstep.sql.SqlState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The state and the steps of a {@link RelationAudit} for one dataflow. */
 final class DataflowAudit {
     private static final int MAX_SAMPLED_REPLICAS = 3;
 
-    private final AuditMode mode;
+    private final AuditContext context;
+    private final DataflowDefinition definition;
+    private final Cut cut;
+    private final PassWorkers workers;
     private final int partitionCount;
     private final int bucketCount;
 
     private final List<ReplicaCheck> checks = new ArrayList<>();
-    private RowDigests expected;
-    private Cancellable query = Cancellable.NONE;
-    private ReferenceQuery reference;
+    private final RowDigests expected;
+    private ReferenceRun.@Nullable Request query;
+    private final List<Cancellable> siblingComparisons = new ArrayList<>();
     private boolean isSampleComplete;
 
-    DataflowAudit(AuditContext context, Dataflow dataflow, Cut cut, AuditMode mode, long digestBytes) {
-        DataflowDefinition definition = dataflow.definition();
-        this.mode = mode;
+    DataflowAudit(AuditContext context, Dataflow dataflow, Cut cut, PassWorkers workers, long digestBytes) {
+        this.context = context;
+        this.cut = cut;
+        this.workers = workers;
+        definition = dataflow.definition();
         partitionCount = definition.viewPartitions();
         int digestCount = partitionCount
                 + dataflow.viewNodeIds().stream().mapToInt(List::size).sum();
         bucketCount = Math.clamp(
-                digestBytes / RowDigests.BYTES_PER_BUCKET / digestCount, 1, mode.getMaxBucketCount() / partitionCount);
-        reference = new ReferenceQuery(context, definition, cut, bucketCount, mode, false);
+                digestBytes / RowDigests.BYTES_PER_BUCKET / digestCount,
+                1,
+                workers.getMode().getMaxBucketCount() / partitionCount);
         expected = RowDigests.createEmpty(bucketCount * partitionCount);
         for (int partition = 0; partition < partitionCount; partition++) {
             for (int nodeId : dataflow.viewNodeIds().get(partition)) {
                 checks.add(new ReplicaCheck(
-                        context, definition, new ReplicaId(definition.id(), partition, nodeId), cut.number()));
+                        context, workers, definition, new ReplicaId(definition.id(), partition, nodeId), cut.number()));
             }
         }
     }
 
-    void fetchReplicaDigests(Runnable onDone) {
-        Steps.runConcurrently(checks, (check, onChecked) -> check.fetchDigests(bucketCount, mode, onChecked), onDone);
+    void checkReplicas(Runnable onDone) {
+        Steps.runConcurrently(checks, (check, onChecked) -> check.runJob(bucketCount, onChecked), onDone);
     }
 
-    void verifyReplicaStorage(Runnable onDone) {
-        Steps.runConcurrently(checks, (check, onChecked) -> check.verifyStorage(mode, onChecked), onDone);
+    void computeExpectedDigests(ReferenceRun reference, Runnable onDone, Consumer<SqlError> onError) {
+        query = reference.addQuery(
+                new ReferencePlan.Query(definition, bucketCount, List.of()),
+                result -> expected.addEncoded(result.digests()),
+                onDone,
+                onError);
     }
 
-    void computeExpectedDigests(Runnable onDone, Consumer<SqlError> onError) {
-        query = reference.start(List.of(), result -> expected.addEncoded(result.digests()), onDone, error -> {
-            if (error.sqlState().equals(SqlState.OUT_OF_MEMORY) && !reference.isExclusive()) {
-                reference = reference.toExclusive();
-                expected = RowDigests.createEmpty(bucketCount * partitionCount);
-                computeExpectedDigests(onDone, onError);
-            } else {
-                onError.accept(error);
-            }
-        });
+    /** Compares the replicas that could not be read at the cut with siblings that were. No replica has differed. */
+    void compareWithSiblings(Runnable onDone) {
+        Steps.runConcurrently(
+                checks.stream().filter(ReplicaCheck::mayBeReadableLater).toList(),
+                (check, onCompared) -> checks.stream()
+                        .filter(sibling -> sibling.hasDigests()
+                                && sibling.replica().partition()
+                                        == check.replica().partition())
+                        .findFirst()
+                        .ifPresentOrElse(
+                                sibling -> siblingComparisons.add(
+                                        SiblingComparison.start(context, check, sibling, onCompared)),
+                                onCompared),
+                onDone);
+    }
+
+    Stream<AuditStatus.Progress> listProgress() {
+        return Stream.concat(
+                checks.stream().map(ReplicaCheck::getProgress), query == null ? Stream.empty() : query.listProgress());
     }
 
     void compareDigests() {
@@ -89,8 +112,9 @@ final class DataflowAudit {
             onDone.run();
             return;
         }
-        query = reference.start(
-                List.copyOf(checksByBucket.keySet()),
+        ReferenceRun reference = new ReferenceRun(context, workers, cut);
+        query = reference.addQuery(
+                new ReferencePlan.Query(definition, bucketCount, List.copyOf(checksByBucket.keySet())),
                 result -> {
                     for (AuditMessage.ExpectedRow sample : result.sampledRows()) {
                         checksByBucket.get(sample.bucket()).forEach(check -> check.addExpectedRow(sample.row()));
@@ -101,6 +125,7 @@ final class DataflowAudit {
                     onDone.run();
                 },
                 _ -> onDone.run());
+        reference.start();
     }
 
     List<ReplicaCheck> getChecks() {
@@ -123,14 +148,15 @@ final class DataflowAudit {
     }
 
     void cancel() {
-        query.cancel();
-        checks.forEach(ReplicaCheck::cancelDigests);
+        Optional.ofNullable(query).ifPresent(Cancellable::cancel);
+        checks.forEach(ReplicaCheck::cancelJob);
+        siblingComparisons.forEach(Cancellable::cancel);
     }
 
     private List<ReplicaCheck> listSampledChecks() {
         return checks.stream()
                 .filter(ReplicaCheck::hasDifferingRows)
-                .limit(mode == AuditMode.DETAILED ? MAX_SAMPLED_REPLICAS : 0)
+                .limit(workers.getMode().isBackground() ? 0 : MAX_SAMPLED_REPLICAS)
                 .toList();
     }
 

@@ -1,8 +1,6 @@
 package io.lockstep.audit;
 
-import static java.util.Objects.requireNonNull;
-
-import io.lockstep.protocol.audit.AuditPlacement;
+import io.lockstep.protocol.audit.AuditStatus;
 import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
@@ -14,8 +12,6 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CatalogObject;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,24 +21,36 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>Digests the reference query and, meanwhile, every replica. Each replica also compares its disk with its memory.
+ *   <li>Compares each replica that does not have the cut with a sibling, at a later cut.
  *   <li>If digests differ, reads the differing buckets from the replicas.
  *   <li>Starts the repair, which discards the rows of those replicas.
  *   <li>Runs the reference query again to name the differing rows, and records the result.
  * </ol>
  *
- * <p>A background audit cannot do steps 2 and 4, so it hands a difference over to a detailed audit at a new cut.
+ * <p>A background audit skips steps 2, 3 and 5, and hands a difference over to a detailed audit at a new cut.
  */
 final class RelationAudit {
     static final String OUTCOME_METRIC = "lockstep.audits";
 
     private static final Logger LOG = LoggerFactory.getLogger(RelationAudit.class);
 
-    /** Bounds the TLS handshakes that the coordinator runs at a time. */
-    private static final int MAX_CONCURRENT_PINGS = 32;
+    /**
+     * What the audits of several relations at {@code cut} share.
+     *
+     * @param digestBytes the size of all digests of one relation
+     */
+    record SharedResources(
+            PassWorkers workers,
+            Cut cut,
+            ReferenceRun reference,
+            SharedPin tablePin,
+            SharedPin viewPin,
+            long digestBytes) {}
 
     private final AuditContext context;
     private final int relationId;
     private final AuditMode mode;
+    private final ReferenceRun reference;
     private final Consumer<AuditRecord> onFinished;
     private final Consumer<SqlError> onError;
     private final Cut cut;
@@ -54,19 +62,19 @@ final class RelationAudit {
     private Cancellable detailedAudit = Cancellable.NONE;
     private boolean isStopped;
 
-    private RelationAudit(
+    RelationAudit(
             AuditContext context,
             int relationId,
-            Cut cut,
-            AuditMode mode,
+            SharedResources shared,
             Consumer<AuditRecord> onFinished,
             Consumer<SqlError> onError) {
         this.context = context;
         this.relationId = relationId;
-        this.mode = mode;
+        this.mode = shared.workers().getMode();
+        this.reference = shared.reference();
         this.onFinished = onFinished;
         this.onError = onError;
-        this.cut = cut;
+        this.cut = shared.cut();
         ClusterMetadata metadata = context.cluster().metadata();
         CatalogObject relation = metadata.catalog().findRelation(relationId);
         relationName = relation == null ? Integer.toString(relationId) : relation.name();
@@ -76,41 +84,13 @@ final class RelationAudit {
         skippingDataflows = readable.stream()
                 .filter(dataflow -> AuditCutChoice.skipsCut(dataflow, cut))
                 .toList();
-        long digestBytes = context.memory().getDigestBytesPerAudit() / Math.max(1, readable.size());
+        long digestBytes = shared.digestBytes() / Math.max(1, readable.size());
         dataflows = readable.stream()
                 .filter(dataflow -> !AuditCutChoice.skipsCut(dataflow, cut))
-                .map(dataflow -> new DataflowAudit(context, dataflow, cut, mode, digestBytes))
+                .map(dataflow -> new DataflowAudit(context, dataflow, cut, shared.workers(), digestBytes))
                 .toList();
-        tablePin = context.scanner().pin(cut);
-        viewPin = context.views().pinCut(cut.number());
-    }
-
-    /**
-     * Connects to the view nodes before it chooses the cut. The pin must reach each of them while it still has that cut,
-     * and hundreds of new connections take longer.
-     */
-    static Cancellable start(
-            AuditContext context,
-            int relationId,
-            AuditMode mode,
-            Consumer<AuditRecord> onFinished,
-            Consumer<SqlError> onError) {
-        AtomicBoolean isCancelled = new AtomicBoolean();
-        AtomicReference<Cancellable> phase = new AtomicReference<>(() -> isCancelled.set(true));
-        List<Integer> nodeIds = AuditPlacement.listViewNodeIds(context.cluster().metadata());
-        Consumer<Cut> startAtCut = cut -> {
-            if (!isCancelled.get()) {
-                RelationAudit audit = new RelationAudit(context, relationId, cut, mode, onFinished, onError);
-                context.loop().execute(audit.guardStep(audit::computeDigests));
-                phase.set(audit::stop);
-            }
-        };
-        Steps.runBounded(
-                nodeIds,
-                MAX_CONCURRENT_PINGS,
-                context.workers()::pingNode,
-                () -> AuditCutChoice.chooseCut(context, relationId, startAtCut));
-        return () -> requireNonNull(phase.get()).cancel();
+        tablePin = shared.tablePin().addHolder();
+        viewPin = shared.viewPin().addHolder();
     }
 
     /** Returns whether an audit at a later cut may succeed after {@code error}. */
@@ -119,7 +99,14 @@ final class RelationAudit {
                 || error.sqlState().equals(SqlState.SNAPSHOT_TOO_OLD);
     }
 
-    private void computeDigests() {
+    AuditStatus.Progress getProgress() {
+        return dataflows.stream()
+                .flatMap(DataflowAudit::listProgress)
+                .reduce(new AuditStatus.Progress(mode.isBackground(), 0, 0, 0), AuditStatus.Progress::add);
+    }
+
+    /** Adds the queries of the relation to the shared {@link ReferenceRun}, which the caller starts afterwards. */
+    void start() {
         Map<Long, SqlError> failures = context.cluster().viewBacklog().failures();
         for (ReplicaCheck check : listChecks()) {
             SqlError failure = failures.get(check.replica().dataflowId());
@@ -130,23 +117,31 @@ final class RelationAudit {
             }
         }
         Runnable onSideDone = Steps.createCountdown(2, guardStep(this::compareDigests));
-        Steps.runSequentially(
-                dataflows, (dataflow, onDone) -> dataflow.computeExpectedDigests(onDone, this::fail), onSideDone);
-        Steps.runConcurrently(dataflows, DataflowAudit::fetchReplicaDigests, guardStep(() -> {
-            if (mode == AuditMode.BACKGROUND) {
+        Steps.runConcurrently(
+                dataflows,
+                (dataflow, onDone) -> dataflow.computeExpectedDigests(reference, onDone, this::fail),
+                onSideDone);
+        Steps.runConcurrently(dataflows, DataflowAudit::checkReplicas, () -> {
+            if (mode.isBackground()) {
                 viewPin.cancel();
             }
-            Steps.runSequentially(dataflows, DataflowAudit::verifyReplicaStorage, onSideDone);
-        }));
+            onSideDone.run();
+        });
     }
 
     private void compareDigests() {
         dataflows.forEach(DataflowAudit::compareDigests);
-        if (mode == AuditMode.BACKGROUND && listChecks().stream().anyMatch(ReplicaCheck::hasDifferingRows)) {
-            detailedAudit = start(
-                    context, relationId, AuditMode.DETAILED, this::onDetailedAuditFinished, _ -> repairAndFinish());
-        } else {
+        boolean hasDifferingRows = listChecks().stream().anyMatch(ReplicaCheck::hasDifferingRows);
+        if (mode instanceof AuditMode.Background background && hasDifferingRows) {
+            detailedAudit = background
+                    .verifications()
+                    .verifyRelation(relationId, this::onDetailedAuditFinished, _ -> repairAndFinish());
+        } else if (mode.isBackground()) {
+            repairAndFinish();
+        } else if (listChecks().stream().anyMatch(ReplicaCheck::needsRepair)) {
             Steps.runConcurrently(dataflows, DataflowAudit::fetchSamples, this::repairAndFinish);
+        } else {
+            Steps.runConcurrently(dataflows, DataflowAudit::compareWithSiblings, this::repairAndFinish);
         }
     }
 
@@ -199,7 +194,7 @@ final class RelationAudit {
     private boolean isComplete() {
         return !dataflows.isEmpty()
                 && dataflows.stream().allMatch(DataflowAudit::coversAllPartitions)
-                && (mode == AuditMode.BACKGROUND
+                && (mode.isBackground()
                         || (skippingDataflows.isEmpty()
                                 && listChecks().stream().noneMatch(ReplicaCheck::isIncomplete)));
     }
@@ -211,8 +206,11 @@ final class RelationAudit {
                 return new SqlError(cause.sqlState(), "\"" + relationName + "\" cannot be read: " + cause.message());
             }
         }
+        // Computing the view again would not help a replica that has had minutes to catch up.
         return new SqlError(
-                SqlState.CANNOT_CONNECT_NOW,
+                listChecks().stream().anyMatch(ReplicaCheck::hasTimedOut)
+                        ? SqlState.LOCK_NOT_AVAILABLE
+                        : SqlState.CANNOT_CONNECT_NOW,
                 "not all replicas of \"" + relationName + "\" are readable at cut " + cut.number());
     }
 
@@ -222,7 +220,7 @@ final class RelationAudit {
         onError.accept(error);
     }
 
-    private void stop() {
+    void stop() {
         isStopped = true;
         detailedAudit.cancel();
         dataflows.forEach(DataflowAudit::cancel);

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.lockstep.protocol.audit.AuditJob;
 import io.lockstep.protocol.audit.AuditMessage;
-import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.audit.AuditStatus;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.ReplicaFailures;
@@ -29,14 +29,16 @@ final class ReplicaCheck {
     /** Bounds the rows that are held in memory to name the differences. */
     private static final int MAX_SAMPLE_ROWS = 20_000;
 
+    /** A sample of one bucket may be larger, as a view of billions of rows has no smaller ones. */
+    private static final int MAX_SAMPLED_BUCKET_ROWS = 100_000;
+
     /** How long a detailed audit waits for a replica on a live node to catch up. */
     private static final long CATCH_UP_TIMEOUT_NANOS = MINUTES.toNanos(1);
 
     private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
-    private static final long BACKGROUND_STORAGE_PAUSE_NANOS = MILLISECONDS.toNanos(50);
-
     private final AuditContext context;
+    private final PassWorkers workers;
     private final DataflowDefinition definition;
     private final ReplicaId replica;
     private final long cut;
@@ -45,11 +47,15 @@ final class ReplicaCheck {
     private final BitSet sampledBuckets = new BitSet();
     private @Nullable RowDigests digests;
     private @Nullable SqlError error;
-    private Cancellable digestStep = Cancellable.NONE;
+    private Cancellable jobStep = Cancellable.NONE;
     private @Nullable String storageDifference;
     private List<Integer> differingBuckets = List.of();
+    private long rowCount;
+    private boolean hasTimedOut;
 
-    ReplicaCheck(AuditContext context, DataflowDefinition definition, ReplicaId replica, long cut) {
+    ReplicaCheck(
+            AuditContext context, PassWorkers workers, DataflowDefinition definition, ReplicaId replica, long cut) {
+        this.workers = workers;
         this.context = context;
         this.definition = definition;
         this.replica = replica;
@@ -73,76 +79,127 @@ final class ReplicaCheck {
         return hasDifferingRows() || storageDifference != null;
     }
 
-    void fetchDigests(int bucketCount, AuditMode mode, Runnable onDone) {
+    int getRelationId() {
+        return definition.relationId();
+    }
+
+    AuditStatus.Progress getProgress() {
+        return new AuditStatus.Progress(
+                workers.getMode().isBackground(), digests != null || error != null ? 1 : 0, 1, rowCount);
+    }
+
+    /** Returns a new check of the same replica at {@code laterCut}. */
+    ReplicaCheck repeatAt(long laterCut) {
+        return new ReplicaCheck(context, workers, definition, replica, laterCut);
+    }
+
+    /** Makes the replica's node digest its rows and verify its storage. */
+    void runJob(int bucketCount, Runnable onDone) {
         if (!context.cluster().metadata().isLive(replica.nodeId())) {
             createErrorHandler(onDone).accept(new SqlError(SqlState.CANNOT_CONNECT_NOW, "the node is down"));
             return;
         }
-        digestStep = context.workers()
+        boolean isBackground = workers.getMode().isBackground();
+        jobStep = context.workers()
                 .runJob(
-                        mode.getWorker(replica.nodeId(), definition.id() + replica.partition()),
-                        new AuditJob.DigestReplica(
-                                replica, definition.plan().types().size(), cut, bucketCount, mode.isBackground()),
-                        AuditMessage.Digested.class,
-                        result -> {
+                        workers.leaseWorker(replica.nodeId()),
+                        new AuditJob.CheckReplica(
+                                replica, definition.plan().types().size(), cut, bucketCount, isBackground),
+                        count -> rowCount = count,
+                        outcome -> {
+                            var result = (AuditMessage.ReplicaChecked) outcome;
                             digests = RowDigests.createEmpty(bucketCount);
                             digests.addEncoded(result.digests());
+                            storageDifference = result.storageDifference();
+                            rowCount = result.rowCount();
                             onDone.run();
                         },
                         cause -> {
-                            if (mode == AuditMode.DETAILED && mayCatchUp(cause)) {
-                                digestStep = context.loop()
-                                        .schedule(RETRY_DELAY_NANOS, () -> fetchDigests(bucketCount, mode, onDone));
+                            if (!isBackground && mayCatchUp(cause)) {
+                                jobStep = context.loop().schedule(RETRY_DELAY_NANOS, () -> runJob(bucketCount, onDone));
                             } else {
                                 createErrorHandler(onDone).accept(cause);
                             }
                         });
     }
 
-    void cancelDigests() {
-        digestStep.cancel();
+    void cancelJob() {
+        jobStep.cancel();
     }
 
     private boolean mayCatchUp(SqlError cause) {
-        boolean isTransient = cause.sqlState().equals(SqlState.LOCK_NOT_AVAILABLE)
+        return isLagOrOutage(cause)
+                && isAssignedToLiveNode()
+                && context.loop().nowNanos() - startNanos < CATCH_UP_TIMEOUT_NANOS;
+    }
+
+    private static boolean isLagOrOutage(SqlError cause) {
+        return cause.sqlState().equals(SqlState.LOCK_NOT_AVAILABLE)
                 || cause.sqlState().equals(SqlState.CANNOT_CONNECT_NOW);
-        return isTransient && isAssignedToLiveNode() && context.loop().nowNanos() - startNanos < CATCH_UP_TIMEOUT_NANOS;
+    }
+
+    /** Returns whether the replica could not be read at the cut, as after a restart or a copy, and still exists. */
+    boolean mayBeReadableLater() {
+        return error != null
+                && (isLagOrOutage(error) || error.sqlState().equals(SqlState.SNAPSHOT_TOO_OLD))
+                && isAssignedToLiveNode();
+    }
+
+    /**
+     * Takes over the result of a later check of this replica, if it has the same rows as {@code laterSiblingCheck}.
+     * Otherwise the replica stays incomplete, and another audit finds out which of the two is wrong.
+     */
+    void acceptIfEqual(ReplicaCheck laterCheck, ReplicaCheck laterSiblingCheck) {
+        if (laterCheck.digests != null
+                && laterSiblingCheck.digests != null
+                && laterCheck
+                        .digests
+                        .findDifferingBuckets(laterSiblingCheck.digests)
+                        .isEmpty()) {
+            error = null;
+            storageDifference = laterCheck.storageDifference;
+        }
+    }
+
+    void markTimedOut() {
+        hasTimedOut = true;
+    }
+
+    boolean hasTimedOut() {
+        return hasTimedOut;
     }
 
     private boolean isAssignedToLiveNode() {
-        ClusterMetadata metadata = context.cluster().metadata();
-        Dataflow dataflow = metadata.dataflows().get(replica.dataflowId());
+        Dataflow dataflow = findActiveDataflow();
         return dataflow != null
-                && dataflow.state() == Dataflow.State.ACTIVE
-                && dataflow.viewNodeIds().get(replica.partition()).contains(replica.nodeId())
-                && metadata.isLive(replica.nodeId());
+                && isAssignedIn(dataflow)
+                && context.cluster().metadata().isLive(replica.nodeId());
     }
 
-    /** Returns whether the replica was not compared although its node is live. */
+    /** A replica that the controller has moved away serves no read, so it needs no comparison. */
+    private boolean hasMoved() {
+        Dataflow dataflow = findActiveDataflow();
+        return dataflow != null && !isAssignedIn(dataflow);
+    }
+
+    private boolean isAssignedIn(Dataflow dataflow) {
+        return dataflow.viewNodeIds().get(replica.partition()).contains(replica.nodeId());
+    }
+
+    private @Nullable Dataflow findActiveDataflow() {
+        Dataflow dataflow = context.cluster().metadata().dataflows().get(replica.dataflowId());
+        return dataflow != null && dataflow.state() == Dataflow.State.ACTIVE ? dataflow : null;
+    }
+
+    /** Returns whether the replica was not compared although it still exists on a live node. */
     boolean isIncomplete() {
-        return error != null && context.cluster().metadata().isLive(replica.nodeId());
+        return error != null && !hasMoved() && context.cluster().metadata().isLive(replica.nodeId());
     }
 
     /** Returns the error of a read that exceeded a limit, which a retry would exceed again. */
     @Nullable
     SqlError getLimitError() {
         return error != null && ReplicaFailures.isLimitExceeded(error) ? error : null;
-    }
-
-    void verifyStorage(AuditMode mode, Runnable onDone) {
-        if (error != null) {
-            onDone.run();
-            return;
-        }
-        context.replicas()
-                .verifyStorage(
-                        replica,
-                        mode.isBackground() ? BACKGROUND_STORAGE_PAUSE_NANOS : 0,
-                        found -> {
-                            storageDifference = found.orElse(null);
-                            onDone.run();
-                        },
-                        createErrorHandler(onDone));
     }
 
     void compareDigests(RowDigests expected) {
@@ -156,11 +213,11 @@ final class ReplicaCheck {
         List<Integer> buckets = new ArrayList<>();
         long sampleRowCount = 0;
         for (int bucket : differingBuckets) {
-            long rowCount = Math.max(
+            long bucketRowCount = Math.max(
                     expected.rowCounts()[bucket], requireNonNull(digests).rowCounts()[bucket]);
-            if (sampleRowCount + rowCount <= MAX_SAMPLE_ROWS) {
+            if (sampleRowCount + bucketRowCount <= (buckets.isEmpty() ? MAX_SAMPLED_BUCKET_ROWS : MAX_SAMPLE_ROWS)) {
                 buckets.add(bucket);
-                sampleRowCount += rowCount;
+                sampleRowCount += bucketRowCount;
             }
         }
         context.replicas()
@@ -169,7 +226,7 @@ final class ReplicaCheck {
                         definition.plan().types().size(),
                         cut,
                         new RowEncoding.BucketRows(expected.rowCounts().length, buckets),
-                        MAX_SAMPLE_ROWS,
+                        MAX_SAMPLED_BUCKET_ROWS,
                         rows -> {
                             buckets.forEach(sampledBuckets::set);
                             rows.forEach(difference::addActualRow);
@@ -191,7 +248,7 @@ final class ReplicaCheck {
     void reportTo(AuditFindings findings, boolean isSampleComplete) {
         String subject = "node " + replica.nodeId() + ", generation " + replica.dataflowId() + ", partition "
                 + replica.partition() + ": ";
-        if (error != null) {
+        if (error != null && !hasMoved()) {
             findings.addFinding(0, subject + "not fully compared: " + error.message());
         }
         if (storageDifference != null) {

@@ -1,10 +1,12 @@
 package io.lockstep.client;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -17,10 +19,16 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.ScheduledExecutorService;
 
-/** Calls {@code lockstep.verify()} for several views at a time, and prints the results. */
+/** Calls {@code lockstep.verify()} for several views at a time, and prints the progress and the results. */
 public final class ViewVerifier {
-    private static final int MAX_CONCURRENT_VIEWS = 8;
+    /** The server scans each table once for up to this many views, if their requests arrive together. */
+    private static final int MAX_CONCURRENT_VIEWS = 32;
+
+    private static final long PROGRESS_INTERVAL_SECONDS = 10;
 
     private enum Outcome {
         EQUAL,
@@ -32,14 +40,44 @@ public final class ViewVerifier {
 
     /** Verifies {@code viewNames}, or all views. Returns 0 if all are equal, 1 if one differs, and otherwise 2. */
     public static int verifyViews(DatabaseUrl url, List<String> viewNames) throws SQLException {
-        try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_VIEWS)) {
-            List<CompletableFuture<Outcome>> results = (viewNames.isEmpty() ? listViews(url) : viewNames)
-                    .stream()
-                            .map(name -> CompletableFuture.supplyAsync(() -> verifyView(url, name), executor))
-                            .toList();
-            List<Outcome> outcomes =
-                    results.stream().map(CompletableFuture::join).toList();
-            return outcomes.contains(Outcome.DIFFERENT) ? 1 : outcomes.contains(Outcome.FAILED) ? 2 : 0;
+        List<List<String>> batches =
+                Lists.partition(viewNames.isEmpty() ? listViews(url) : viewNames, MAX_CONCURRENT_VIEWS);
+        List<Outcome> outcomes = new ArrayList<>();
+        try (ExecutorService executor = Executors.newCachedThreadPool();
+                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+            for (List<String> batch : batches) {
+                Future<?> progress = timer.scheduleWithFixedDelay(
+                        () -> printProgress(url, batch), PROGRESS_INTERVAL_SECONDS, PROGRESS_INTERVAL_SECONDS, SECONDS);
+                Phaser allConnected = new Phaser(batch.size());
+                batch.stream()
+                        .map(name -> CompletableFuture.supplyAsync(() -> verifyView(url, name, allConnected), executor))
+                        .toList()
+                        .forEach(result -> outcomes.add(result.join()));
+                progress.cancel(false);
+            }
+        }
+        return outcomes.contains(Outcome.DIFFERENT) ? 1 : outcomes.contains(Outcome.FAILED) ? 2 : 0;
+    }
+
+    private static void printProgress(DatabaseUrl url, List<String> viewNames) {
+        try (Connection connection = url.connect();
+                Statement statement = connection.createStatement();
+                ResultSet rows = statement.executeQuery(
+                        "SELECT view_name, quote_ident(view_name), jobs_done, jobs_total, rows_read"
+                                + " FROM lockstep.audit_status WHERE running = 'verify' ORDER BY 1")) {
+            while (rows.next()) {
+                if (viewNames.contains(rows.getString(1)) || viewNames.contains(rows.getString(2))) {
+                    System.err.printf(
+                            Locale.ROOT,
+                            "%s: %,d of %,d jobs done, %,d rows read%n",
+                            rows.getString(2),
+                            rows.getLong(3),
+                            rows.getLong(4),
+                            rows.getLong(5));
+                }
+            }
+        } catch (SQLException e) {
+            System.err.println("The progress is unknown: " + e.getMessage());
         }
     }
 
@@ -59,10 +97,10 @@ public final class ViewVerifier {
         return names;
     }
 
-    private static Outcome verifyView(DatabaseUrl url, String name) {
+    private static Outcome verifyView(DatabaseUrl url, String name, Phaser allConnected) {
         Stopwatch stopwatch = Stopwatch.createStarted();
         try {
-            JsonNode audit = fetchAudit(url, name);
+            JsonNode audit = fetchAudit(url, name, allConnected);
             long mismatchCount = audit.get("mismatch_count").asLong();
             System.out.printf(
                     Locale.ROOT,
@@ -80,8 +118,17 @@ public final class ViewVerifier {
         }
     }
 
-    private static JsonNode fetchAudit(DatabaseUrl url, String name) throws SQLException, IOException {
-        try (Connection connection = url.connect();
+    private static Connection connectTogether(DatabaseUrl url, Phaser allConnected) throws SQLException {
+        try {
+            return url.connect();
+        } finally {
+            allConnected.arriveAndAwaitAdvance();
+        }
+    }
+
+    private static JsonNode fetchAudit(DatabaseUrl url, String name, Phaser allConnected)
+            throws SQLException, IOException {
+        try (Connection connection = connectTogether(url, allConnected);
                 PreparedStatement statement = connection.prepareStatement("SELECT lockstep.verify(?::regclass)")) {
             statement.setString(1, name);
             try (ResultSet rows = statement.executeQuery()) {

@@ -60,6 +60,11 @@ public interface EventLoop extends Executor {
      */
     <T> void runOnComputeThread(Function<ComputeThread, T> work, Consumer<T> onResult);
 
+    /** Like {@link #runOnComputeThread}, with the priority and the CPU share of {@link #runInBackground}. */
+    default <T> void runOnBackgroundThread(Function<ComputeThread, T> work, Consumer<T> onResult) {
+        runOnComputeThread(work, onResult);
+    }
+
     /** Returns the pool that the computations of all loops of this node share. */
     MemoryPool computationMemory();
 }

@@ -39,6 +39,11 @@ public final class PackedRows {
             PackedRows.chargeDecimalParsing(packed, offsetsAndLengths[2 * index], getEncodedLength(index));
         }
 
+        /** Returns the same rows, as {@code otherDecoder} decodes them. */
+        public <U> List<U> withDecoder(RowDecoder<U> otherDecoder) {
+            return new LazyList<>(packed, offsetsAndLengths, otherDecoder);
+        }
+
         public int getPackedLength() {
             return packed.length;
         }
@@ -83,6 +88,27 @@ public final class PackedRows {
             offsetsAndLengths.add(length);
         }
         return new LazyList<>(packed, offsetsAndLengths.toIntArray(), decoder);
+    }
+
+    /** Returns the end of the last whole row in {@code [start, end)}, which starts with a row and may end within one. */
+    public static int findEndOfCompleteRows(byte[] packed, int start, int end) {
+        int rowsEnd = start;
+        long length = 0;
+        for (int offset = start, shift = 0; offset < end; ) {
+            byte part = packed[offset++];
+            length |= (part & 0x7FL) << shift;
+            shift += 7;
+            if (part >= 0) {
+                if (Long.compareUnsigned(length, end - offset) > 0) {
+                    break;
+                }
+                offset += (int) length;
+                rowsEnd = offset;
+                length = 0;
+                shift = 0;
+            }
+        }
+        return rowsEnd;
     }
 
     /** Like {@link #decodeLazily}, for copies of the rows' bytes. */

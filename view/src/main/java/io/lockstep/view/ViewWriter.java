@@ -286,6 +286,11 @@ final class ViewWriter {
                         .ifPresentOrElse(
                                 replica -> replica.verifyStorage(position, responder),
                                 () -> responder.accept(new ViewMessage.Declined(Reason.UNAVAILABLE)));
+            case ViewMessage.FindSplitKeys(ReplicaId id, int maxRangeCount) ->
+                findRunningReplica(new PartitionKey(id.dataflowId(), id.partition()))
+                        .ifPresentOrElse(
+                                replica -> replica.findSplitKeys(maxRangeCount, responder),
+                                () -> responder.accept(new ViewMessage.Declined(Reason.UNAVAILABLE)));
             case TransferMessage.Fetch fetch -> {
                 findTransferSource(fetch).ifPresent(ViewReplica::holdForTransfer);
                 checkpointServer.onFetch(fetch, responder);

@@ -60,7 +60,10 @@ class CacheCorruptionTest {
         return views.call(
                 GATEWAY_NODE_ID,
                 (_, onResult) -> audit.verifyStorage(
-                        new ReplicaId(ViewModel.DATAFLOW_ID, 0, 0), 0, onResult::accept, onResult::accept));
+                        new ReplicaId(ViewModel.DATAFLOW_ID, 0, 0),
+                        ViewAuditClient.Pacer.NONE,
+                        onResult::accept,
+                        onResult::accept));
     }
 
     @ParameterizedTest

@@ -268,12 +268,22 @@ class ViewRecoveryTest {
         Supplier<Boolean> verifyStorage = () -> views.call(
                 GATEWAY_NODE_ID,
                 (_, onResult) -> audit.verifyStorage(
-                        REPLICA, 0, difference -> onResult.accept(difference.isEmpty()), ViewRecoveryTest::throwError));
+                        REPLICA,
+                        ViewAuditClient.Pacer.NONE,
+                        difference -> onResult.accept(difference.isEmpty()),
+                        ViewRecoveryTest::throwError));
 
         RowDigests actual = views.call(
                 GATEWAY_NODE_ID,
                 (_, onResult) -> audit.computeDigests(
-                        REPLICA, columnCount, 1, 16, () -> 0, onResult, ViewRecoveryTest::throwError));
+                        REPLICA,
+                        columnCount,
+                        1,
+                        16,
+                        4,
+                        ViewAuditClient.Pacer.NONE,
+                        onResult,
+                        ViewRecoveryTest::throwError));
         List<SampledRow> bucket = views.call(
                 GATEWAY_NODE_ID,
                 (_, onResult) -> audit.readBucketRows(
@@ -300,7 +310,10 @@ class ViewRecoveryTest {
         Supplier<Boolean> verifyStorage = () -> views.call(
                 GATEWAY_NODE_ID,
                 (_, onResult) -> audit.verifyStorage(
-                        REPLICA, 0, difference -> onResult.accept(difference.isEmpty()), ViewRecoveryTest::throwError));
+                        REPLICA,
+                        ViewAuditClient.Pacer.NONE,
+                        difference -> onResult.accept(difference.isEmpty()),
+                        ViewRecoveryTest::throwError));
 
         views.simulation.node(0).disk().corruptRandomByte(DIRECTORY + "/root");
 

@@ -100,6 +100,9 @@ public final class SystemViews {
                             "view_name text, cut int8, row_count int8, mismatch_count int8, finished_at timestamptz, detail text, is_current bool",
                             SystemViews::listAudits))
             .put(
+                    "lockstep.audit_status",
+                    new Definition(parseColumns(AuditStatusView.COLUMNS), AuditStatusView::fetchRows))
+            .put(
                     "pg_catalog.pg_settings",
                     new Definition(
                             parseColumns("name text, setting text"),

@@ -1,37 +1,43 @@
 package io.lockstep.protocol.audit;
 
 import io.lockstep.protocol.cluster.Cut;
-import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.view.ReplicaId;
 import io.lockstep.runtime.Address;
+import io.lockstep.sql.plan.Plan;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The work that an audit worker does for another endpoint. */
 public sealed interface AuditJob {
-    /** Coordinates a whole audit at full speed. */
+    /** Audits a relation at full speed. The coordinator combines the jobs that arrive together into one pass. */
     record VerifyRelation(int relationId) implements AuditJob {}
 
-    /** Digests the rows that a replica on the worker's node serves. The caller pins {@code cut}. */
-    record DigestReplica(ReplicaId replica, int columnCount, long cut, int bucketCount, boolean isBackground)
+    /** Digests the rows that a replica on the worker's node serves, and verifies its storage. The caller pins {@code cut}. */
+    record CheckReplica(ReplicaId replica, int columnCount, long cut, int bucketCount, boolean isBackground)
             implements AuditJob {}
 
     /**
-     * Digests one worker's share of the expected rows of a dataflow. All {@code workers} get this job under one id. The
-     * caller pins {@code cut}.
+     * Runs fragments of the views' queries on one partition of their input. It waits for no other job, and can be repeated
+     * on any worker. The caller pins {@code cut}.
      *
-     * @param workerIndexByShard which of {@code workers} scans each shard
-     * @param bucketCount the buckets of each view partition; those of all partitions are numbered consecutively
-     * @param sampledBuckets the buckets whose rows are returned
-     * @param isExclusive whether the job runs alone on its nodes. Any other fails with 53200 when it meets a wide row.
+     * @param passId the lease under which the worker keeps the rows of exchanges
+     * @param partitionByShard the partition of each shard's rows, and of the exchanged rows whose key belongs to that shard
+     * @param sharedScan the table scan that all {@code fragments} read, or null if there is one fragment
+     * @param inputs for each {@link Fragment#scanInput input}, the parts of an exchange that it reads
+     * @param isExclusive whether the job runs alone on its node. Any other fails with 53200 when it meets a wide row.
      */
-    record DigestReference(
-            DataflowDefinition definition,
+    record RunFragments(
+            long passId,
             Cut cut,
-            List<Address> workers,
-            List<Integer> workerIndexByShard,
-            int bucketCount,
-            List<Integer> sampledBuckets,
+            List<Integer> partitionByShard,
+            int partition,
+            @Nullable Plan sharedScan,
+            List<Fragment> fragments,
+            List<List<Segment>> inputs,
             boolean isBackground,
             boolean isExclusive)
             implements AuditJob {}
+
+    /** The rows that one finished job has stored for one partition. */
+    record Segment(Address worker, long outputId, long byteCount, int checksum) {}
 }

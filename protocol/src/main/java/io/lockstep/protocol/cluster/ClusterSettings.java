@@ -13,6 +13,7 @@ import java.util.Map;
  * @param cutIntervalMillis the interval between cuts under load, or {@link #AUTOMATIC} to derive it from the node count
  * @param historyRetentionSeconds how long cuts stay available to scans and to resumed change feeds
  * @param fanOutBudgetRows see {@link DataflowDefinition#fanOutBudgetRows}, or {@link #AUTOMATIC}
+ * @param auditPassSeconds the time within which the continuous audit compares every view, or 0 for the default
  */
 public record ClusterSettings(
         int shardCount,
@@ -24,7 +25,8 @@ public record ClusterSettings(
         int deadNodeTimeoutSeconds,
         int cutIntervalMillis,
         int historyRetentionSeconds,
-        int fanOutBudgetRows) {
+        int fanOutBudgetRows,
+        int auditPassSeconds) {
     public static final int AUTOMATIC = 0;
     public static final ClusterSettings DEFAULT = new ClusterSettings(64, 3, 1, AUTOMATIC, 1, 2, 300);
 
@@ -32,6 +34,8 @@ public record ClusterSettings(
 
     /** A view replica rewrites this many rows in about the time of a round trip through the controller's heartbeats. */
     private static final int DEFAULT_FAN_OUT_BUDGET_ROWS = 1 << 17;
+
+    private static final int DEFAULT_AUDIT_PASS_SECONDS = 3600;
 
     public ClusterSettings {
         checkRange("shards", shardCount, 1, 1024);
@@ -44,6 +48,8 @@ public record ClusterSettings(
         checkRange("cut_interval_ms", cutIntervalMillis, AUTOMATIC, 1000);
         checkRange("history_retention_seconds", historyRetentionSeconds, 5, 86_400);
         checkRange("fan_out_budget_rows", fanOutBudgetRows, AUTOMATIC, 1 << 30);
+        auditPassSeconds = auditPassSeconds == 0 ? DEFAULT_AUDIT_PASS_SECONDS : auditPassSeconds;
+        checkRange("audit_pass_seconds", auditPassSeconds, 60, 30 * 86_400);
     }
 
     public ClusterSettings(
@@ -64,7 +70,8 @@ public record ClusterSettings(
                 deadNodeTimeoutSeconds,
                 AUTOMATIC,
                 DEFAULT_HISTORY_RETENTION_SECONDS,
-                AUTOMATIC);
+                AUTOMATIC,
+                DEFAULT_AUDIT_PASS_SECONDS);
     }
 
     public int resolveFanOutBudgetRows() {
@@ -84,8 +91,17 @@ public record ClusterSettings(
         }
         int[] fields = values.values().stream().mapToInt(Integer::intValue).toArray();
         return new ClusterSettings(
-                fields[0], fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7], fields[8],
-                fields[9]);
+                fields[0],
+                fields[1],
+                fields[2],
+                fields[3],
+                fields[4],
+                fields[5],
+                fields[6],
+                fields[7],
+                fields[8],
+                fields[9],
+                fields[10]);
     }
 
     /** Returns the values by SQL name, in component order. */
@@ -101,6 +117,7 @@ public record ClusterSettings(
         values.put("cut_interval_ms", cutIntervalMillis);
         values.put("history_retention_seconds", historyRetentionSeconds);
         values.put("fan_out_budget_rows", fanOutBudgetRows);
+        values.put("audit_pass_seconds", auditPassSeconds);
         return values;
     }
 

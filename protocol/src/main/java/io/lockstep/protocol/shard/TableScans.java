@@ -50,9 +50,6 @@ public record TableScans(
         /** Keeps one event loop supplied from its own node. */
         public static final Prefetch LOCAL = new Prefetch(2, 1 << 20, true);
 
-        /** Occupies a core for only a fraction of a millisecond at a time. */
-        public static final Prefetch MINIMAL = new Prefetch(1, 64 << 10, true);
-
         /** Keeps many nodes busy. */
         public static Prefetch forCluster(TuningConfig tuning) {
             return new Prefetch(8, tuning.scanPageBytes(), true);

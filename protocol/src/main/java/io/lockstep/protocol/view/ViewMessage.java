@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.runtime.Message;
 import io.lockstep.sql.SqlError;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The requests to the view role and their responses. */
@@ -51,6 +52,12 @@ public sealed interface ViewMessage extends Message {
             boolean isEqual, long nextPosition, @Nullable String difference) implements ViewMessage {
         public static final String DISK_DIFFERS = "the rows on disk differ from those in memory";
     }
+
+    /** Asks for keys that divide a replica into at most {@code maxRangeCount} ranges of similar size. */
+    record FindSplitKeys(ReplicaId replica, int maxRangeCount) implements ViewMessage {}
+
+    /** {@code keys} are ascending. A small replica has none. */
+    record SplitKeys(List<byte[]> keys) implements ViewMessage {}
 
     /** Makes a replica stop serving, discard its state and copy a sibling. */
     record Quarantine(ReplicaId replica) implements ViewMessage {}

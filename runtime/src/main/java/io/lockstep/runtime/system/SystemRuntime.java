@@ -47,7 +47,7 @@ import org.slf4j.LoggerFactory;
 public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SystemRuntime.class);
     private static final int BLOCKING_THREAD_COUNT = 48;
-    private static final int BACKGROUND_THREAD_COUNT = 16;
+    private static final int MIN_BACKGROUND_THREAD_COUNT = 16;
     private static final int HALT_EXIT_CODE = 70;
 
     /** File descriptors that clients cannot take from files and peers: this many, or half of a lower limit. */
@@ -88,7 +88,8 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
                 Math.ceilDiv(Math.min(loopCount, Runtime.getRuntime().availableProcessors()), 2);
         var computeThreads = new ComputeThreads(computeCoreCount, computationMemory);
         this.backgroundExecutor = startPool(
-                new BackgroundScheduler(loopCount, this::sumLoopCpuNanos, System.nanoTime()), BACKGROUND_THREAD_COUNT);
+                new BackgroundScheduler(loopCount, this::sumLoopCpuNanos, System.nanoTime()),
+                Math.max(MIN_BACKGROUND_THREAD_COUNT, 2 * loopCount));
         this.loops = IntStream.range(0, loopCount)
                 .mapToObj(index -> new SystemEventLoop(
                         "loop-" + index, blockingExecutor, backgroundExecutor, computeThreads, this::halt))

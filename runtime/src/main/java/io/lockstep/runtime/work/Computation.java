@@ -31,6 +31,7 @@ public final class Computation<T> implements Cancellable {
     private final Supplier<T> work;
     private final Consumer<T> onSuccess;
     private final Consumer<Throwable> onFailure;
+    private boolean isBackground;
     private volatile boolean isCancelled;
     private @Nullable Cancellable memoryRequest;
     private Cancellable keepAlive = Cancellable.NONE;
@@ -77,6 +78,15 @@ public final class Computation<T> implements Cancellable {
             Consumer<Throwable> onFailure) {
         Computation<T> computation = new Computation<>(loop, work, onSuccess, onFailure);
         computation.resultMemory = resultMemory;
+        computation.startAttempt();
+        return computation;
+    }
+
+    /** Like {@link #start}, on the cores that requests leave idle. {@code work} should return within milliseconds. */
+    public static <T> Cancellable startInBackground(
+            EventLoop loop, Supplier<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        Computation<T> computation = new Computation<>(loop, work, onSuccess, onFailure);
+        computation.isBackground = true;
         computation.startAttempt();
         return computation;
     }
@@ -133,13 +143,19 @@ public final class Computation<T> implements Cancellable {
     }
 
     private void startAttempt() {
-        loop.runOnComputeThread(this::runAttempt, completion -> {
-            if (resultMemory != null && hasSucceeded && !isCancelled) {
-                resultMemory.forceGrow(memory.getReservedBytes());
-            }
-            memory.release();
-            completion.run();
-        });
+        if (isBackground) {
+            loop.runOnBackgroundThread(this::runAttempt, this::finishAttempt);
+        } else {
+            loop.runOnComputeThread(this::runAttempt, this::finishAttempt);
+        }
+    }
+
+    private void finishAttempt(Runnable completion) {
+        if (resultMemory != null && hasSucceeded && !isCancelled) {
+            resultMemory.forceGrow(memory.getReservedBytes());
+        }
+        memory.release();
+        completion.run();
     }
 
     /** Returns what the loop does next. */

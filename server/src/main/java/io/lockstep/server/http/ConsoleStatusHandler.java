@@ -41,10 +41,14 @@ final class ConsoleStatusHandler implements HttpListener.Handler {
 
     private static final Map<String, String> CONTROLLER_QUERIES = ImmutableMap.of(
             "positions",
-                    "SELECT view_name, shard_id, min(cut) AS cut, min(applied_index) AS applied_index, max(lag_ms) AS lag_ms,"
-                            + " count(*) AS replica_count FROM lockstep.view_positions GROUP BY 1, 2 ORDER BY 1, 2",
-            "builds", "SELECT * FROM lockstep.view_builds WHERE state <> 'retired' ORDER BY view_name",
-            "audits", "SELECT * FROM lockstep.audits WHERE is_current ORDER BY finished_at DESC");
+            "SELECT view_name, shard_id, min(cut) AS cut, min(applied_index) AS applied_index, max(lag_ms) AS lag_ms,"
+                    + " count(*) AS replica_count FROM lockstep.view_positions GROUP BY 1, 2 ORDER BY 1, 2",
+            "builds",
+            "SELECT * FROM lockstep.view_builds WHERE state <> 'retired' ORDER BY view_name",
+            "audits",
+            "SELECT * FROM lockstep.audits WHERE is_current ORDER BY finished_at DESC",
+            "audit_status",
+            "SELECT * FROM lockstep.audit_status");
 
     private final HostAndPort sqlAddress;
     private final MeterRegistry metrics;

@@ -3,6 +3,7 @@ package io.lockstep.sql.executor;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.runtime.TuningConfig;
+import io.lockstep.runtime.work.BackgroundScheduler;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -176,6 +177,7 @@ final class ExecutionTask {
             throw new Suspension();
         }
         remainingWorkUnits -= workUnits;
+        BackgroundScheduler.yieldIfDue(remainingWorkUnits);
     }
 
     /** Schedules another slice. */

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,8 @@ public final class QueryExecution implements RowSource {
     private List<Object[]> pageRows = new ArrayList<>();
     private long pageBytes;
     private @Nullable Cancellable computation;
+    private @Nullable Predicate<Object[]> sink;
+    private boolean isSinkFull;
     private boolean isCostly;
     private boolean isScheduled;
     private boolean isClosed;
@@ -59,6 +62,15 @@ public final class QueryExecution implements RowSource {
         this.sliceExecutor = resources.sliceExecutor();
         this.task = new ExecutionTask(context, resources, tieBreaking, this::scheduleSlice);
         this.operators = new OperatorFactory(task, scans);
+    }
+
+    /**
+     * Runs all slices on background threads, which pass each row to {@code rowSink}. Pages are then empty, and end when
+     * {@code rowSink} returns false. It must neither block nor charge the {@link WorkMeter}.
+     */
+    public void setBackgroundSink(Predicate<Object[]> rowSink) {
+        sink = rowSink;
+        isCostly = true;
     }
 
     @Override
@@ -115,11 +127,11 @@ public final class QueryExecution implements RowSource {
         }
         isCostly = true;
         task.deferEvents();
-        computation = Computation.start(
-                loop,
-                this::computePage,
-                result -> finishComputation(() -> deliverPage(result)),
-                failure -> finishComputation(() -> fail(failure)));
+        Consumer<RowPage> onPage = result -> finishComputation(() -> deliverPage(result));
+        Consumer<Throwable> onFailure = failure -> finishComputation(() -> fail(failure));
+        computation = sink == null
+                ? Computation.start(loop, this::computePage, onPage, onFailure)
+                : Computation.startInBackground(loop, this::computePage, onPage, onFailure);
     }
 
     private void finishComputation(Runnable continuation) {
@@ -134,9 +146,10 @@ public final class QueryExecution implements RowSource {
 
     private void deliverPage(RowPage page) {
         PageRequest current = request;
-        if (current == null || (page.rows().isEmpty() && !page.isLast())) {
+        if (current == null || (page.rows().isEmpty() && !page.isLast() && !isSinkFull)) {
             return;
         }
+        isSinkFull = false;
         request = null;
         if (page.isLast()) {
             close();
@@ -166,13 +179,17 @@ public final class QueryExecution implements RowSource {
         if (root == null) {
             root = operators.createOperator(plan);
         }
-        while (pageRows.size() < task.tuning().executorPageRows() && pageBytes < MAX_PAGE_BYTES) {
+        while (!isSinkFull && pageRows.size() < task.tuning().executorPageRows() && pageBytes < MAX_PAGE_BYTES) {
             Object[] row = root.nextRow();
             if (row == null) {
                 return true;
             }
-            pageRows.add(row);
-            pageBytes += Values.estimateRowBytes(row);
+            if (sink == null) {
+                pageRows.add(row);
+                pageBytes += Values.estimateRowBytes(row);
+            } else {
+                isSinkFull = !sink.test(row);
+            }
         }
         return false;
     }

@@ -6,6 +6,7 @@ import io.lockstep.protocol.audit.AuditMessage;
 import io.lockstep.protocol.audit.AuditPlacement;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.runtime.Address;
+import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.testing.simulator.SqlClient.Response;
 import java.time.Duration;
@@ -24,9 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs {@code lockstep.verify} while the network delays or drops the messages of audit workers on live nodes. */
 class AuditNetworkSimulationTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
-    private static final Pattern JOB_START = Pattern.compile("RunJob\\[jobId=(-?\\d+), job=DigestReference");
-    private static final Pattern EXCHANGE_PAGE = Pattern.compile("ExchangePage\\[producerId=(-?\\d+)");
-    private static final Pattern ROW_REQUEST = Pattern.compile("FetchRows\\[jobId=(-?\\d+), exchangeIndex=0");
+    private static final Pattern JOB_START = Pattern.compile("job=RunFragments\\[passId=(-?\\d+)");
+    private static final Pattern EXCHANGE_PAGE = Pattern.compile("(ExchangePage)\\[");
+    private static final Pattern REPLICA_CHECK = Pattern.compile("job=(CheckReplica)");
     private static final String VERIFY_VIEW = "SELECT lockstep.verify('pairs')";
 
     private final Simulation simulation = new Simulation(1);
@@ -55,7 +56,6 @@ class AuditNetworkSimulationTest {
         assertVerifiedAsEqual();
     }
 
-    /** With 45 s for each of the two exchanges, the consumer finishes more than one lease after its producer. */
     @ParameterizedTest
     @ValueSource(ints = {17, 45})
     void resendsLostPageOfFinishedWorker(int outageSeconds) {
@@ -79,29 +79,16 @@ class AuditNetworkSimulationTest {
         assertVerifiedAsEqual();
     }
 
-    /** A node that restarts within a second loses its jobs without ever counting as down. */
+    /** A node that restarts within a second loses its exchanges without ever counting as down. */
     @Test
-    void restartsIfFinishedWorkerLosesRowsThatAnotherNeeds() {
-        Map<Address, Long> jobIdsByProducer = new HashMap<>();
+    void repeatsJobsWhoseRowsAFinishedWorkerHasLost() {
         simulation.network().setInterceptor((sender, destination, message) -> {
-            if (affectedMessageCount > 0 || !(isAuditWorker(sender) || isAuditWorker(destination))) {
+            if (affectedMessageCount > 0
+                    || !(message instanceof RpcEndpoint.Request(long _, AuditMessage.FetchRows request))) {
                 return message;
             }
-            String text = message.toString();
-            Matcher request = ROW_REQUEST.matcher(text);
-            if (sender.nodeId() == 2 && destination.nodeId() == 1 && request.find()) {
-                jobIdsByProducer.put(destination, Long.valueOf(request.group(1)));
-                return null;
-            }
-            if (jobIdsByProducer.containsKey(sender) && text.contains("Digested[")) {
-                affectedMessageCount++;
-                simulation.schedule(
-                        1,
-                        () -> simulation
-                                .network()
-                                .deliver(
-                                        destination, sender, new AuditMessage.CancelJob(jobIdsByProducer.get(sender))));
-            }
+            affectedMessageCount++;
+            simulation.network().deliver(sender, destination, new AuditMessage.ReleasePass(request.passId()));
             return message;
         });
 
@@ -109,17 +96,44 @@ class AuditNetworkSimulationTest {
     }
 
     @Test
-    void failsIfWorkerNeverStarts() {
-        dropOnOneLink(JOB_START, TIMEOUT);
+    void repeatsJobWhoseStoredRowsAreCorrupt() {
+        simulation.network().setInterceptor((_, _, message) -> {
+            if (affectedMessageCount > 0
+                    || !(message
+                            instanceof RpcEndpoint.Response(long callId, AuditMessage.ExchangePage(byte[] rows)))) {
+                return message;
+            }
+            affectedMessageCount++;
+            byte[] corrupt = rows.clone();
+            corrupt[corrupt.length - 1] ^= 1;
+            return new RpcEndpoint.Response(callId, new AuditMessage.ExchangePage(corrupt));
+        });
 
-        assertFailsAsUnreachable();
+        assertVerifiedAsEqual();
     }
 
     @Test
-    void failsIfPageNeverArrives() {
+    void movesJobsThatNeverStartToOtherNodes() {
+        dropOnOneLink(JOB_START, TIMEOUT);
+
+        assertVerifiedAsEqual();
+    }
+
+    @Test
+    void computesPageThatNeverArrivesOnAnotherNode() {
         dropOnOneLink(EXCHANGE_PAGE, TIMEOUT);
 
-        assertFailsAsUnreachable();
+        assertVerifiedAsEqual();
+    }
+
+    @Test
+    void failsIfReplicaOnLiveNodeIsNeverChecked() {
+        dropOnOneLink(REPLICA_CHECK, TIMEOUT);
+
+        Response response = cluster.executeAndWait(0, TIMEOUT, VERIFY_VIEW);
+
+        assertThat(response.isSuccess()).isFalse();
+        assertThat(response.toString()).contains("not all replicas");
     }
 
     /**
@@ -155,13 +169,15 @@ class AuditNetworkSimulationTest {
     private void assertVerifiedAsEqual() {
         assertThat(executeSql(VERIFY_VIEW).getFirst())
                 .contains("\"mismatch_count\": 0", "\"row_count\": 40,", "\"detail\": \"\"");
+        assertThat(simulation
+                        .node(0)
+                        .process()
+                        .metrics()
+                        .counter("lockstep.audits", "outcome", "failed")
+                        .count())
+                .as("attempts that started again")
+                .isZero();
         assertThat(affectedMessageCount).isPositive();
-    }
-
-    private void assertFailsAsUnreachable() {
-        Response response = cluster.executeAndWait(0, TIMEOUT, VERIFY_VIEW);
-        assertThat(response.isSuccess()).isFalse();
-        assertThat(response.toString()).contains("is unreachable");
     }
 
     private List<String> executeSql(String... statements) {

@@ -30,7 +30,7 @@ final class PageScanner {
 
     private static final int MAX_PAGE_BYTES = 256 << 10;
 
-    /** The audit reads all the time, so its pages must be too short to show in the latency of other reads. */
+    /** The audit reads on background threads, which can yield their core only between pages. */
     private static final int MAX_AUDIT_PAGE_ENTRIES = 256;
 
     /** Bounds that time if the rows are wide, also when they are filtered out or only hashed. */
@@ -139,7 +139,7 @@ final class PageScanner {
         rowCount = 0;
         entryCount = 0;
         maxBatchSize = RowBatch.CAPACITY;
-        entryLimit = program.encoding instanceof RowEncoding.RowHashes ? MAX_AUDIT_PAGE_ENTRIES : maxPageEntries;
+        entryLimit = program.isAudit ? MAX_AUDIT_PAGE_ENTRIES : maxPageEntries;
         outputLimit = output.size() + MAX_PAGE_BYTES;
         meter = program.isMetered ? WorkMeter.getCurrent() : null;
         unitLimit = meter == null || unguardedExecutor != null

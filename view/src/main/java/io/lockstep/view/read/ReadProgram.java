@@ -97,6 +97,8 @@ final class ReadProgram {
     /** Whether the client's part of the read cannot fail, so that the error of an expression is the view's own. */
     final boolean hasInfallibleShape;
 
+    final boolean isAudit;
+
     /** The most result columns that one stored field fills. */
     final int maxFieldCopies;
     /** The heap that a read needs for each byte of a stored row: the row itself, its encoded message and the page. */
@@ -137,7 +139,7 @@ final class ReadProgram {
         Expression predicate = Expressions.substituteColumns(shape.filter(), layout.outputs());
         filter = predicate.equals(Expressions.TRUE) ? null : compileComputation(predicate);
         BitSet neededColumns = Expressions.addReferencedColumns(Expressions.getReferencedColumns(predicate), outputs);
-        boolean isAudit = encoding instanceof RowEncoding.RowHashes || encoding instanceof RowEncoding.BucketRows;
+        isAudit = encoding instanceof RowEncoding.RowHashes || encoding instanceof RowEncoding.BucketRows;
         verifiedKeys = isAudit ? layout.keys() : List.of();
         verifiedKeys.forEach(key -> neededColumns.set(key.column()));
         stages = compileStages(listNeededLookups(neededColumns));

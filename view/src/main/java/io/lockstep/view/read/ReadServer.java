@@ -116,14 +116,36 @@ final class ReadServer {
     }
 
     private void execute(PendingRead pending) {
-        switch (pending.shape()
-                .resolve(
+        switch (resolve(pending)) {
+            case ShapeReader.ReadableCut readable
+            when readable.program().isAudit ->
+                AuditRead.start(
+                        loop,
+                        service,
+                        readable,
                         pending.read().request(),
-                        pending.isForwarded(),
-                        pending.read().acceptsLag())) {
+                        pending.responder(),
+                        () -> readOnLoop(pending));
             case ShapeReader.ReadableCut readable -> readFromMemory(pending, readable);
             case ShapeReader.Behind behind -> awaitCut(pending, behind);
             case ShapeReader.Unreadable(Reason reason) -> pending.responder().accept(new ViewMessage.Declined(reason));
+        }
+    }
+
+    private static ShapeReader.Resolution resolve(PendingRead pending) {
+        return pending.shape()
+                .resolve(
+                        pending.read().request(),
+                        pending.isForwarded(),
+                        pending.read().acceptsLag());
+    }
+
+    /** Reads what an {@link AuditRead} could not: a wide, costly or corrupt row, or a cut that has just expired. */
+    private void readOnLoop(PendingRead pending) {
+        if (resolve(pending) instanceof ShapeReader.ReadableCut readable) {
+            readFromMemory(pending, readable);
+        } else {
+            execute(pending);
         }
     }
 

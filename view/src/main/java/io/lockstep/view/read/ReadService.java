@@ -83,7 +83,7 @@ public final class ReadService implements LocalViews {
         }
         if (!reader.getLoadedBlocks().isEmpty()) {
             diskReadCounter.increment();
-            if (page.next() == null) {
+            if (page.next() == null && !readable.program().isAudit) {
                 replicas.offerBlocks(reader.getLoadedBlocks());
             }
         }

@@ -244,6 +244,14 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         running.getTasks().runWithTables(() -> verification.verifySlice(position));
     }
 
+    /** The replica must have a writer. */
+    public void findSplitKeys(int maxRangeCount, Consumer<Message> responder) {
+        ReplicaWriter running = requireNonNull(findWriter());
+        running.getTasks()
+                .runWithTables(() -> responder.accept(
+                        new ViewMessage.SplitKeys(running.getTables().getSpine().findSplitKeys(maxRangeCount))));
+    }
+
     private Message handleVerificationFailure(ReplicaWriter verified, Exception cause) {
         if (!verified.equals(findWriter())) {
             return new ViewMessage.Declined(ViewMessage.Reason.UNAVAILABLE); // Its files were deleted meanwhile.

@@ -101,6 +101,24 @@ final class Directory {
         }
     }
 
+    /** Returns the lower bound of the chunk at {@code fraction} of the key order, as if sibling subtrees had equal sizes. */
+    byte[] findKeyAtFraction(double fraction) {
+        ByteWriter lowerBound = new ByteWriter();
+        double position = fraction;
+        boolean isLeafLevel = false;
+        for (long node = root; !isLeafLevel; ) {
+            position *= DirectoryNode.getItemCount(node);
+            int index = Math.min((int) position, DirectoryNode.getItemCount(node) - 1);
+            position -= index;
+            if (index > 0) {
+                DirectoryNode.copyLowerBound(node, index, lowerBound);
+            }
+            isLeafLevel = DirectoryNode.isLeaf(node);
+            node = DirectoryNode.getValue(node, index);
+        }
+        return lowerBound.toByteArray();
+    }
+
     /** Overwrites the arguments with the bounds of the chunk that covers {@code key}. The first and the last chunk each lack one. */
     void copyBounds(SearchKey key, ByteWriter lowerBound, ByteWriter upperBound) {
         boolean isLeafLevel = false;

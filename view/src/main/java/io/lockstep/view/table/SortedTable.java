@@ -9,8 +9,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A sorted multiset of rows in <em>chunks</em>, which are blocks of consecutive entries. Any number of rows may share an index key. */
@@ -27,6 +29,9 @@ public final class SortedTable extends EntryTable {
 
     /** The average length follows about this many recent insertions. */
     private static final int AVERAGED_ENTRY_COUNT = 64;
+
+    /** A range of fewer chunks is read in a few milliseconds. */
+    private static final int MIN_CHUNKS_PER_RANGE = 256;
 
     final Directory directory;
     final HeadIndex heads;
@@ -73,6 +78,14 @@ public final class SortedTable extends EntryTable {
         chunkCount = chunks.size();
         directory = new Directory(blocks, chunks);
         BitSet.valueOf(manifest.vacuumBits()).stream().forEach(this::scheduleVacuum);
+    }
+
+    /** Returns ascending keys that divide the table into at most {@code maxRangeCount} ranges. Only the writer may call it. */
+    public List<byte[]> findSplitKeys(int maxRangeCount) {
+        int rangeCount = Math.min(maxRangeCount, chunkCount / MIN_CHUNKS_PER_RANGE);
+        return IntStream.range(1, rangeCount)
+                .mapToObj(range -> directory.findKeyAtFraction((double) range / rangeCount))
+                .toList();
     }
 
     @Override

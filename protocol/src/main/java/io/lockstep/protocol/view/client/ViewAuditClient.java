@@ -30,9 +30,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -47,6 +46,9 @@ public final class ViewAuditClient {
     private static final int MAX_OVERLOADED_ATTEMPTS = 200;
     private static final long OVERLOAD_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
+    /** Reading this many rows takes about as long as one {@link ViewMessage.VerifyStorage}. */
+    private static final int ROWS_PER_STORAGE_SLICE = 1024;
+
     private final RpcEndpoint rpc;
     private final EventLoop loop;
     private final int lane;
@@ -57,34 +59,53 @@ public final class ViewAuditClient {
         rpc = RpcEndpoint.bindClient(runtime.network(), lane);
     }
 
-    /** Digests every row that the replica serves at {@code cut}, pausing for {@code pauseNanos} after each page. */
+    /** Decides when an operation continues. */
+    public interface Pacer {
+        Pacer NONE = (_, nextStep) -> nextStep.run();
+
+        /** Runs {@code nextStep} after a step that took about as long as reading {@code rowCount} rows. */
+        void continueAfter(int rowCount, Runnable nextStep);
+    }
+
+    /** Digests every row that the replica serves at {@code cut}, in at most {@code maxRangeCount} concurrent key ranges. */
     public Cancellable computeDigests(
             ReplicaId replica,
             int columnCount,
             long cut,
             int bucketCount,
-            LongSupplier pauseNanos,
+            int maxRangeCount,
+            Pacer pacer,
             Consumer<RowDigests> onSuccess,
             Consumer<SqlError> onError) {
         RowDigests digests = RowDigests.createEmpty(bucketCount);
         Predicate<Page> addPage = page -> {
-            ByteReader hashes = new ByteReader(page.rows());
-            while (hashes.hasRemaining()) {
-                digests.addRowHash(hashes.readLong());
+            // A large page is added on another thread.
+            synchronized (digests) {
+                for (ByteReader hashes = new ByteReader(page.rows()); hashes.hasRemaining(); ) {
+                    digests.addRowHash(hashes.readLong());
+                }
             }
             return true;
         };
         byte[] shape = encodeShape(replica, columnCount, new RowEncoding.RowHashes());
-        return startScan(
-                new Scan(
-                        replica,
-                        shape,
-                        pauseNanos,
-                        addPage,
-                        () -> onSuccess.accept(digests),
-                        onError,
-                        new AtomicBoolean()),
-                cut);
+        Operation operation = new Operation(replica, pacer, onError);
+        operation.sendRequest(new ViewMessage.FindSplitKeys(replica, maxRangeCount), response -> {
+            List<byte[]> keys = ((ViewMessage.SplitKeys) response).keys();
+            AtomicInteger remainingRangeCount = new AtomicInteger(keys.size() + 1);
+            Scan scan = new Scan(operation, shape, addPage, () -> {
+                if (remainingRangeCount.decrementAndGet() == 0) {
+                    onSuccess.accept(digests);
+                }
+            });
+            for (int range = 0; range <= keys.size(); range++) {
+                byte[] from = range == 0 ? new byte[0] : keys.get(range - 1);
+                byte[] to = range == keys.size() ? null : keys.get(range);
+                readPages(
+                        scan,
+                        new ReadRequest(replica.partition(), from, to, false, 0, ReadRequest.NO_LIMIT, cut, true));
+            }
+        });
+        return operation;
     }
 
     /** Returns at most {@code maxRows} of the rows in {@code buckets}. */
@@ -107,15 +128,19 @@ public final class ViewAuditClient {
             return rows.size() < maxRows;
         };
         byte[] shape = encodeShape(replica, columnCount, buckets);
-        return startScan(
-                new Scan(replica, shape, () -> 0, addPage, () -> onSuccess.accept(rows), onError, new AtomicBoolean()),
-                cut);
+        Operation operation = new Operation(replica, Pacer.NONE, onError);
+        readPages(
+                new Scan(operation, shape, addPage, () -> onSuccess.accept(rows)),
+                ReadRequest.ofPartition(replica.partition(), cut));
+        return operation;
     }
 
     /** Reports the first difference in what a digest does not read: the stored blocks, the directory and the cached values. */
-    public void verifyStorage(
-            ReplicaId replica, long pauseNanos, Consumer<Optional<String>> onSuccess, Consumer<SqlError> onError) {
-        verifyBlocks(new ViewMessage.VerifyStorage(replica, 0), pauseNanos, onSuccess, onError);
+    public Cancellable verifyStorage(
+            ReplicaId replica, Pacer pacer, Consumer<Optional<String>> onSuccess, Consumer<SqlError> onError) {
+        Operation operation = new Operation(replica, pacer, onError);
+        verifyBlocks(operation, 0, onSuccess);
+        return operation;
     }
 
     /** Makes the replica stop serving, discard its state and copy a sibling. Without one, the controller rebuilds. */
@@ -123,36 +148,59 @@ public final class ViewAuditClient {
         new Call(replica, new ViewMessage.Quarantine(replica), _ -> onSuccess.run(), onError).send();
     }
 
-    private record Scan(
-            ReplicaId replica,
-            byte[] shape,
-            LongSupplier pauseNanos,
-            Predicate<Page> addPage,
-            Runnable onEnd,
-            Consumer<SqlError> onError,
-            AtomicBoolean isCancelled) {
-        <T> Consumer<T> unlessCancelled(Consumer<T> callback) {
+    /** Requests to one replica, which all end with the first error or a cancellation. */
+    private final class Operation implements Cancellable {
+        private final ReplicaId replica;
+        private final Pacer pacer;
+        private final Consumer<SqlError> onError;
+        private boolean isStopped;
+
+        Operation(ReplicaId replica, Pacer pacer, Consumer<SqlError> onError) {
+            this.replica = replica;
+            this.pacer = pacer;
+            this.onError = onError;
+        }
+
+        void sendRequest(ViewMessage request, Consumer<Message> onResponse) {
+            if (!isStopped) {
+                new Call(replica, request, unlessStopped(onResponse), this::fail).send();
+            }
+        }
+
+        <T> Consumer<T> unlessStopped(Consumer<T> callback) {
             return value -> {
-                if (!isCancelled.get()) {
+                if (!isStopped) {
                     callback.accept(value);
                 }
             };
         }
+
+        void fail(SqlError error) {
+            if (!isStopped) {
+                isStopped = true;
+                onError.accept(error);
+            }
+        }
+
+        @Override
+        public void cancel() {
+            isStopped = true;
+        }
     }
 
-    private Cancellable startScan(Scan scan, long cut) {
-        readPages(scan, ReadRequest.ofPartition(scan.replica().partition(), cut));
-        return () -> scan.isCancelled().set(true);
-    }
+    /** {@code addPage} returns whether more rows are needed. */
+    private record Scan(Operation operation, byte[] shape, Predicate<Page> addPage, Runnable onEnd) {}
 
     private void readPages(Scan scan, ReadRequest request) {
-        Consumer<Message> onResponse = response -> {
+        Operation operation = scan.operation();
+        operation.sendRequest(new ViewMessage.Read(scan.shape(), request, REPLICA_WAIT_NANOS, true), response -> {
             Page page = ((ViewMessage.Rows) response).page();
-            Consumer<Boolean> onAdded = scan.unlessCancelled(needsMoreRows -> {
+            Consumer<Boolean> onAdded = operation.unlessStopped(needsMoreRows -> {
                 ReadRequest next = page.next();
                 if (needsMoreRows && next != null) {
-                    loop.schedule(scan.pauseNanos().getAsLong(), () -> readPages(scan, next));
+                    operation.pacer.continueAfter(page.rowCount(), () -> readPages(scan, next));
                 } else {
+                    operation.pacer.continueAfter(page.rowCount(), () -> {});
                     scan.onEnd().run();
                 }
             });
@@ -162,24 +210,17 @@ public final class ViewAuditClient {
                 loop.runBlocking(
                         () -> scan.addPage().test(page),
                         onAdded,
-                        scan.unlessCancelled(failure ->
-                                scan.onError().accept(SqlException.convertFailure(failure, "cannot sample a row"))));
+                        failure -> operation.fail(SqlException.convertFailure(failure, "cannot sample a row")));
             }
-        };
-        var read = new ViewMessage.Read(scan.shape(), request, REPLICA_WAIT_NANOS, true);
-        new Call(scan.replica(), read, scan.unlessCancelled(onResponse), scan.unlessCancelled(scan.onError())).send();
+        });
     }
 
-    private void verifyBlocks(
-            ViewMessage.VerifyStorage request,
-            long pauseNanos,
-            Consumer<Optional<String>> onSuccess,
-            Consumer<SqlError> onError) {
-        Consumer<Message> onResponse = response -> {
+    private void verifyBlocks(Operation operation, long position, Consumer<Optional<String>> onSuccess) {
+        operation.sendRequest(new ViewMessage.VerifyStorage(operation.replica, position), response -> {
             var result = (ViewMessage.StorageVerified) response;
             if (result.isEqual() && result.nextPosition() != 0) {
-                var next = new ViewMessage.VerifyStorage(request.replica(), result.nextPosition());
-                loop.schedule(pauseNanos, () -> verifyBlocks(next, pauseNanos, onSuccess, onError));
+                operation.pacer.continueAfter(
+                        ROWS_PER_STORAGE_SLICE, () -> verifyBlocks(operation, result.nextPosition(), onSuccess));
             } else {
                 onSuccess.accept(
                         result.isEqual()
@@ -187,8 +228,7 @@ public final class ViewAuditClient {
                                 : Optional.of(Objects.requireNonNullElse(
                                         result.difference(), ViewMessage.StorageVerified.DISK_DIFFERS)));
             }
-        };
-        new Call(request.replica(), request, onResponse, onError).send();
+        });
     }
 
     private static byte[] encodeShape(ReplicaId replica, int columnCount, RowEncoding encoding) {

@@ -40,7 +40,7 @@ public final class ComputeThreads {
                     taskPermits.acquireUninterruptibly();
                     corePermits.acquireUninterruptibly();
                     try {
-                        task.accept(new RunningThread(loop, corePermits));
+                        task.accept(new RunningThread(loop, this::yieldCore));
                     } finally {
                         corePermits.release();
                         taskPermits.release();
@@ -49,11 +49,15 @@ public final class ComputeThreads {
                 .start();
     }
 
-    private record RunningThread(Executor loop, Semaphore corePermits) implements ComputeThread {
+    private void yieldCore() {
+        corePermits.release();
+        corePermits.acquireUninterruptibly();
+    }
+
+    record RunningThread(Executor loop, Runnable onYield) implements ComputeThread {
         @Override
         public void yieldCore() {
-            corePermits.release();
-            corePermits.acquireUninterruptibly();
+            onYield.run();
         }
 
         @Override

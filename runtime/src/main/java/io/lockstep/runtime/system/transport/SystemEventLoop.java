@@ -8,6 +8,7 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.os.BootClock;
+import io.lockstep.runtime.work.BackgroundScheduler;
 import io.lockstep.runtime.work.ComputeThread;
 import io.lockstep.runtime.work.TaskTracker;
 import io.netty.channel.ManualIoEventLoop;
@@ -159,6 +160,14 @@ public final class SystemEventLoop implements EventLoop {
                     T result = work.apply(computeThread);
                     execute(() -> onResult.accept(result));
                 }));
+    }
+
+    @Override
+    public <T> void runOnBackgroundThread(Function<ComputeThread, T> work, Consumer<T> onResult) {
+        backgroundExecutor.execute(() -> runGuarded(() -> {
+            T result = work.apply(new ComputeThreads.RunningThread(this, BackgroundScheduler::yieldIfDue));
+            execute(() -> onResult.accept(result));
+        }));
     }
 
     @Override

@@ -1,5 +1,6 @@
-package io.lockstep.audit;
+package io.lockstep.audit.worker;
 
+import io.lockstep.protocol.audit.Fragment;
 import io.lockstep.protocol.shard.TableScans;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.executor.ScanProvider;
@@ -9,16 +10,20 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leaves of a {@link DistributedPlan}: the worker's own shards, and its exchanges.
+ * The leaves of a {@link Fragment}.
  *
- * @param exchanges opens an exchange by its index
+ * @param sharedScan the only input of a fragment that shares its table scan, or null
+ * @param exchanges opens any other input by its index
  */
-record WorkerScans(TableScans tables, IntFunction<RowSource> exchanges) implements ScanProvider {
+record FragmentScans(TableScans tables, SharedScan.@Nullable Reader sharedScan, IntFunction<RowSource> exchanges)
+        implements ScanProvider {
     /** Leaves a projection that a shard cannot compute to the executor, so that the shard still computes those below it. */
     @Override
     public @Nullable ScanQuery matchScan(Plan plan) {
         ScanQuery query = ScanQuery.match(plan);
-        return plan instanceof Plan.Scan || (query != null && isComputedByShards(query)) ? query : null;
+        boolean isMatch =
+                plan instanceof Plan.Scan || sharedScan != null || (query != null && isComputedByShards(query));
+        return isMatch ? query : null;
     }
 
     @Override
@@ -26,12 +31,16 @@ record WorkerScans(TableScans tables, IntFunction<RowSource> exchanges) implemen
         if (query.scan() instanceof Plan.TableScan) {
             return isComputedByShards(query) ? tables.openOutputs(query) : null;
         }
-        return exchanges.apply(DistributedPlan.getExchangeIndex(query.scan()));
+        return sharedScan != null ? null : exchanges.apply(Fragment.getInputIndex(query.scan()));
     }
 
     @Override
     public RowSource openScan(ScanQuery query) {
-        return tables.openScan(query);
+        if (sharedScan == null) {
+            return tables.openScan(query);
+        }
+        sharedScan.decodeOnlyColumnsOf(query);
+        return sharedScan;
     }
 
     private static boolean isComputedByShards(ScanQuery query) {

@@ -1,4 +1,4 @@
-package io.lockstep.audit;
+package io.lockstep.audit.plan;
 
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;

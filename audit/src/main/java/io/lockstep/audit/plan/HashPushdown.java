@@ -1,4 +1,4 @@
-package io.lockstep.audit;
+package io.lockstep.audit.plan;
 
 import static java.util.Objects.requireNonNull;
 

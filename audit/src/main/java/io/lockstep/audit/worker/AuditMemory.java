@@ -1,0 +1,57 @@
+package io.lockstep.audit.worker;
+
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.memory.MemoryPool;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** The pools that all audits of a node share. A job reserves once, and then waits for no other job. */
+public final class AuditMemory {
+    /** So many audits on demand run at a time, besides the continuous one. */
+    private static final int MAX_CONCURRENT_PASSES = 3;
+
+    private final MemoryPool coordinators;
+    private final MemoryPool workers;
+    /** A background job may take hours, so no other waits for its memory. */
+    private final MemoryPool backgroundWorkers;
+    /** The sorts and hash tables of fragments, which spill beyond it. */
+    final MemoryPool operators;
+    /** The last rows of finished exchanges, which spill beyond it. */
+    final MemoryPool exchanges;
+
+    public AuditMemory(long totalBytes, NodeRuntime runtime) {
+        MeterRegistry metrics = runtime.metrics();
+        coordinators = new MemoryPool("audit_coordinators", totalBytes * 14 / 100).registerMetrics(metrics);
+        workers = createWorkerPool("audit_workers", totalBytes * 27 / 100, runtime);
+        backgroundWorkers = createWorkerPool("audit_background_workers", totalBytes * 8 / 100, runtime);
+        operators = new MemoryPool("audit_operators", totalBytes * 45 / 100).registerMetrics(metrics);
+        exchanges = new MemoryPool("audit_exchanges", totalBytes * 6 / 100).registerMetrics(metrics);
+    }
+
+    /** Returns the pool of the digests that passes on demand collect. */
+    public MemoryPool getCoordinatorPool() {
+        return coordinators;
+    }
+
+    /** Returns the size of all digests of one pass, whatever the number of its indexes and replicas. */
+    public long getDigestBytesPerPass() {
+        return coordinators.getCapacityBytes() / MAX_CONCURRENT_PASSES;
+    }
+
+    /** Returns the least input for which a job is divided: about what its buffers hold, and at most a few milliseconds of work. */
+    public long getMinSplitBytes() {
+        return Math.clamp(workers.getCapacityBytes() / 32, 1, 2 << 20);
+    }
+
+    /** Returns the pool of the pages, buffers and digests of running jobs. */
+    MemoryPool getWorkerPool(boolean isBackground) {
+        return isBackground ? backgroundWorkers : workers;
+    }
+
+    /** A job with wide rows takes the whole pool, and holds several rows. */
+    private static MemoryPool createWorkerPool(String name, long capacityBytes, NodeRuntime runtime) {
+        return runtime.largeArrays()
+                .getPool()
+                .createOversizeSibling(name, capacityBytes, /* copyCount= */ 3)
+                .registerMetrics(runtime.metrics());
+    }
+}
