@@ -32,7 +32,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED</argLine>
+    <test.heap>3g</test.heap>
+    <argLine>-Xmx${test.heap} --enable-native-access=ALL-UNNAMED</argLine>
     <!-- Messages and rows are records over arrays, which are never compared or mutated. -->
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -XepExcludedPaths:.*/generated-test-sources/.*</errorprone.options>
     <!-- Skips the unit tests of every module but "testing", which needs the others in its reactor. -->

@@ -24,6 +24,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [A cut-off node answered from an old schema](design/serving-lease.md)
 - [A lease's clock includes suspension](design/lease-clock.md)
 - [Stuck event loops](design/stuck-loops.md)
+- [A busy event loop keeps its leaderships](design/busy-loops.md)
 - [The first use of the links between shard nodes](design/cold-links.md)
 - [TLS by default beyond loopback](design/client-encryption.md)
 - [Status that the node could not confirm](design/unconfirmed-health.md)
@@ -101,6 +102,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 ### Testing and reviews
 
 - [The deterministic simulator](design/simulator.md)
+- [The duration of CI](design/ci-time.md)
 - [Fault testing: checking a history exactly](design/fault-testing.md)
 - [Random statements against PostgreSQL](design/random-statements.md)
 - [Tests that had been weakened](design/weakened-tests.md)

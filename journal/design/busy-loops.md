@@ -1,0 +1,41 @@
+# A busy event loop keeps its leaderships
+
+## Problem
+
+`KeyedStatementMemoryIT` once lost a leader in CI. Its statements, repeated on three nodes that shared four busy cores, showed which one: the insertion of a million rows
+under one shard key value failed with `40001` in two of the first two runs, and then in none of five.
+
+Our first guess was a collector pause, as the nodes have 1g. The longest safepoint in those runs took 133 ms. The second was the balancer, which moves leaders
+just after a start, but it had finished seconds before.
+
+A flight recording showed the cause. The statement runs off the loop, but `LeaderLog.propose` encodes and indexes its rows in one task, of about 0.33 s of CPU time
+in a process that has not compiled this code yet. The same loop sends the heartbeats of all groups of its lane. When it gets a third of a core, the task outlasts the
+election timeout of 0.9 s, all those groups elect other leaders, and the new one does not know the transaction. So this was no fault of the test: on a
+noisy machine, the largest transactions could fail on every retry.
+
+| Option | Verdict |
+| --- | --- |
+| Give the test more cores, or a retry | Hides the fault |
+| A longer election timeout | Slows every failover |
+| Skip the key filter and the row cache for large entries | Shortens the task, which a slower machine stretches again. Not built |
+| Propose in slices | Best for the latency of the lane's other shards, and still worth doing. It helps only this task, and the leader's rows would need a state between two entries |
+| **Tell the peers that the loop is computing** | Covers every long task, with the grace that followers already give to a slow transfer |
+
+## Design
+
+The watchdog already samples each loop's task and CPU time every 100 ms. If a task has used CPU time since the last sample, and between 20 ms and 2 s in all, another loop sends
+`BusyLoop` to the nodes that share a group with this one. For the next 0.5 s their followers do not count the silence, and their leaders do not count it against the quorum.
+
+A crashed or paused process sends nothing, and a loop that waits for a disk uses no CPU time, so neither delays a failover. A loop that is stuck in a computation delays
+it by 2 s of CPU time. A node with one event loop has no other to report it, and can still lose the transaction.
+
+## Result
+
+Three nodes of 1g with eight loops each, all on one core of a busy machine. The versions alternated.
+
+| | Runs with elections during the insertion | Insertions that failed | Duration, s |
+| --- | ---: | ---: | --- |
+| Before | 4 of 4 | 3 of 4 | 15.5, 13.0, 14.2, 14.3 |
+| After | 0 of 4 | 0 of 4 | 14.4, 15.5, 14.0, 16.4 |
+
+`BlockedLoopSimulationTest.transactionOutlastsABlockedLeaderOnlyIfItsLoopIsReportedAsBusy` and `LoopWatchdogTest` test the two halves.
