@@ -18,6 +18,7 @@ import io.lockstep.sql.expression.RowCountClause;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.function.PortableContext;
 import io.lockstep.sql.plan.AccessPath;
+import io.lockstep.sql.plan.ComputedIndex;
 import io.lockstep.sql.plan.KeyRange;
 import io.lockstep.sql.plan.KeyRangeEvaluator;
 import io.lockstep.sql.plan.Plan;
@@ -26,6 +27,7 @@ import io.lockstep.sql.type.SqlType;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The best way to answer a {@link ScanQuery} from the indexes that dataflows maintain. */
@@ -72,10 +74,21 @@ final class IndexAccess {
                 .filter(dataflow -> dataflow.isReadableAt(cutNumber))
                 .filter(dataflow -> !dataflow.definition().isChangeFeed()
                         && lastColumn < dataflow.definition().plan().types().size())
-                .map(dataflow -> new IndexAccess(
-                        dataflow, query.getAccessPath(dataflow.definition().keys()), query))
+                .map(dataflow -> tryCreate(dataflow, query))
+                .filter(Objects::nonNull)
                 .max(Comparator.comparingInt(access -> access.path.getScore()))
                 .orElse(null);
+    }
+
+    private static @Nullable IndexAccess tryCreate(Dataflow dataflow, ScanQuery query) {
+        ComputedIndex computed = query.scan() instanceof Plan.TableScan
+                ? ComputedIndex.match(dataflow.definition().plan())
+                : null;
+        ScanQuery stored = computed == null ? query : computed.tryRewrite(query);
+        return stored == null
+                ? null
+                : new IndexAccess(
+                        dataflow, stored.getAccessPath(dataflow.definition().keys()), stored);
     }
 
     Dataflow dataflow() {

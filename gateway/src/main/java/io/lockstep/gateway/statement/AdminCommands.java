@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import io.lockstep.gateway.query.ConstraintCheck;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
+import io.lockstep.gateway.settings.Setting;
 import io.lockstep.gateway.settings.Settings;
 import io.lockstep.pgwire.ScramVerifier;
 import io.lockstep.protocol.layout.ViewQueryValidator;
@@ -152,6 +153,15 @@ final class AdminCommands {
 
     static LoopFuture<Void> alterSystem(Session session, Command.AlterSystem setting) {
         session.coordinator().checkOutsideBlock("ALTER SYSTEM");
+        if (Setting.findByName(setting.name()) != null) {
+            return changeSchema(
+                    session,
+                    session.transaction().getCatalog(),
+                    new Command.Ddl(
+                            new CatalogChange.SetDatabaseDefault(setting.name(), setting.value()),
+                            List.of(),
+                            List.of()));
+        }
         return session.cancellation()
                 .startOperation(() -> session.lane().controller().alterSystem(setting.name(), setting.value()));
     }

@@ -5,6 +5,7 @@ import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Grant;
 import io.lockstep.sql.catalog.Namespace;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionFactory;
@@ -18,6 +19,7 @@ import io.lockstep.sql.syntax.FromItem;
 import io.lockstep.sql.syntax.NestingLimit;
 import io.lockstep.sql.syntax.QuerySyntax;
 import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -139,7 +141,16 @@ final class Analysis {
     }
 
     boolean treatsParametersAsLiterals() {
-        return treatsParametersAsLiterals;
+        // A constant in an index matches only a literal.
+        return treatsParametersAsLiterals
+                && relations.listRequiredGrants().stream()
+                        .filter(grant -> grant.operation() == Grant.Operation.SELECT)
+                        .flatMap(grant -> catalog.getIndexes(grant.relationId()).stream())
+                        .flatMap(index -> index.listComputations().stream())
+                        .noneMatch(root -> Expressions.anyMatch(
+                                root,
+                                node -> node instanceof Expression.Literal
+                                        && !node.type().is(TypeKind.BOOLEAN)));
     }
 
     /** Gives equal subqueries one id, so that GROUP BY can match them, unless each has its own volatile result. */

@@ -20,15 +20,11 @@ import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Optimizer;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
-import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.syntax.DdlSyntax;
 import io.lockstep.sql.syntax.FromItem;
 import io.lockstep.sql.syntax.RelationName;
 import io.lockstep.sql.syntax.SequenceOptions;
-import io.lockstep.sql.syntax.SortItem;
-import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -63,7 +59,10 @@ final class DdlBinder {
                                         analysis, Table.of(CatalogObject.UNASSIGNED_ID, name, List.of(), List.of()))
                                 .bind(create.actions()));
             case DdlSyntax.CreateView create -> bindCreateView(create);
-            case DdlSyntax.CreateIndex create -> bindCreateIndex(create);
+            case DdlSyntax.CreateIndex create -> {
+                IndexBinder binder = new IndexBinder(analysis, create);
+                yield bindCreate(binder.getName(), create.ifNotExists(), binder::createCommand);
+            }
             case DdlSyntax.CreateSequence create ->
                 bindCreate(
                         create.name(),
@@ -226,58 +225,6 @@ final class DdlBinder {
                 .toList();
         return new View(
                 id, create.name().name(), columns, Optimizer.optimizeView(query.plan()), create.sql(), create.isFlat());
-    }
-
-    private Command bindCreateIndex(DdlSyntax.CreateIndex create) {
-        CatalogObject relation = relations.getTableOrView(create.relation());
-        Scope scope = Scope.EMPTY.withFields(Scope.createFields(null, catalog.getColumns(relation.id()), 0));
-        List<SortKey> keys = new ArrayList<>();
-        List<String> columnNames = new ArrayList<>();
-        for (SortItem item : create.keys()) {
-            if (!(item.term() instanceof Term.ColumnName column)) {
-                throw SqlException.unsupported("an index on an expression")
-                        .withHint("Compute the expression as a column of a materialized view, and index that.");
-            }
-            ResultColumn keyColumn = scope.resolveColumn(column).column();
-            KeyTypes.requireCanonical(List.of(keyColumn.type()), "an index");
-            keys.add(item.toSortKey(keyColumn.attributeNumber() - 1));
-            columnNames.add(column.name());
-        }
-        RelationResolver.checkDistinctColumns(columnNames);
-        String name = create.name() != null
-                ? relations.getNewSiblingName(relation.name(), create.name())
-                : generateName(
-                        relations.getNamespace().getLocalName(relation.name()),
-                        columnNames,
-                        "idx",
-                        localName -> relations.getNewSiblingName(relation.name(), localName),
-                        candidate -> catalog.findRelation(candidate) != null);
-        return bindCreate(
-                new RelationName(
-                        relations.getNamespace().getSchemaName(name),
-                        relations.getNamespace().getLocalName(name),
-                        0),
-                create.ifNotExists(),
-                _ -> addIndex(
-                        relation,
-                        new Index(CatalogObject.UNASSIGNED_ID, name, relation.id(), keys, create.isUnique(), false)));
-    }
-
-    private Command addIndex(CatalogObject relation, Index index) {
-        if (relation instanceof Table table
-                && (index.isUnique()
-                        || (table.hasPrimaryKey() && index.keys().getFirst().column() == table.getShardKeyColumn()))) {
-            TableDraft draft = new TableDraft(table);
-            TableConstraints constraints = new TableConstraints(analysis, draft);
-            constraints.addLocalIndex(index);
-            constraints.checkLocality();
-            return draft.toCommand(List.of(), List.of());
-        }
-        if (index.isUnique()) {
-            throw SqlException.unsupported("a unique index on a materialized view")
-                    .withHint("Omit UNIQUE; REFRESH CONCURRENTLY does not need it.");
-        }
-        return createCommand(new CatalogChange.CreateIndex(index));
     }
 
     private CatalogChange bindRename(CatalogObject relation, String localName) {

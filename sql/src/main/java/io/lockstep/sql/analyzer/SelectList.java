@@ -48,7 +48,7 @@ record SelectList(List<Expression> values, List<ResultColumn> columns) {
         return new SelectList(values, columns);
     }
 
-    private static Optional<String> findName(Term term) {
+    static Optional<String> findName(Term term) {
         return switch (term) {
             case Term.ColumnName column -> Optional.of(column.name());
             case Term.FieldAccess access -> Optional.of(access.name());

@@ -3,8 +3,11 @@ package io.lockstep.sql.catalog;
 import com.google.common.collect.Iterables;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -187,6 +190,15 @@ final class CatalogValidator {
     private void checkIndex(Index index) {
         if (catalog.findView(index.relationId()) == null) {
             checkColumnsExist(index.relationId(), index.getColumns(), "index " + index.name());
+            List<TableColumn> columns = catalog.getTable(index.relationId()).columns();
+            if (index.listComputations().stream()
+                    .anyMatch(root -> Expressions.anyMatch(
+                            root,
+                            node -> node instanceof Expression.Column(int ordinal, SqlType type)
+                                    && !type.equals(columns.get(ordinal).type())))) {
+                throw SqlException.unsupported(
+                        "changing the type of a column in an expression of index " + index.name());
+            }
         }
     }
 

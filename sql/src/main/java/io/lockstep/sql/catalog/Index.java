@@ -1,25 +1,67 @@
 package io.lockstep.sql.catalog;
 
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.SortKey;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An index of a table or view. One in {@link Table#localIndexes()} is stored by the shards beside the rows; one in
  * {@link Catalog#indexes()} is maintained by a dataflow and is never unique.
  *
  * @param isConstraint whether it was declared as a UNIQUE constraint rather than by CREATE INDEX
+ * @param keys one whose column is {@code ~i} has the value of {@code expressions[i]}
+ * @param predicate selects the rows of a partial index, or is null
  */
-public record Index(int id, String name, int relationId, List<SortKey> keys, boolean isUnique, boolean isConstraint)
+public record Index(
+        int id,
+        String name,
+        int relationId,
+        List<SortKey> keys,
+        boolean isUnique,
+        boolean isConstraint,
+        List<Expression> expressions,
+        @Nullable Expression predicate)
         implements CatalogObject {
+    public Index {
+        // Absent from the indexes that earlier releases stored.
+        expressions = Objects.requireNonNullElse(expressions, List.of());
+    }
+
+    public Index(int id, String name, int relationId, List<SortKey> keys, boolean isUnique, boolean isConstraint) {
+        this(id, name, relationId, keys, isUnique, isConstraint, List.of(), null);
+    }
+
+    /** Returns the columns that are keys, in their order, and then those that the expressions and the predicate read. */
     public List<Integer> getColumns() {
-        return keys.stream().map(SortKey::column).toList();
+        Stream<Integer> keyColumns = keys.stream().map(SortKey::column).filter(column -> column >= 0);
+        return (isComputed()
+                        ? Stream.concat(
+                                keyColumns,
+                                Expressions.addReferencedColumns(new BitSet(), listComputations()).stream()
+                                        .boxed())
+                        : keyColumns)
+                .toList();
+    }
+
+    /** Returns whether the index has an expression or a predicate. Only a dataflow over a table maintains such an index. */
+    public boolean isComputed() {
+        return !expressions.isEmpty() || predicate != null;
+    }
+
+    public List<Expression> listComputations() {
+        return Stream.concat(expressions.stream(), Stream.ofNullable(predicate)).toList();
     }
 
     public Index withName(String newName) {
-        return new Index(id, newName, relationId, keys, isUnique, isConstraint);
+        return new Index(id, newName, relationId, keys, isUnique, isConstraint, expressions, predicate);
     }
 
     Index withIds(int newId, int newRelationId) {
-        return new Index(newId, name, newRelationId, keys, isUnique, isConstraint);
+        return new Index(newId, name, newRelationId, keys, isUnique, isConstraint, expressions, predicate);
     }
 }

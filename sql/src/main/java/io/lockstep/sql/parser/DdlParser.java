@@ -128,8 +128,9 @@ final class DdlParser {
             }
             return QueryConverter.parseSortOrder(key, content);
         });
+        Term predicate = tokens.accept("where") ? TermParser.parse(tokens) : null;
         rejectTrailingClause("CREATE INDEX ...");
-        return new DdlSyntax.CreateIndex(name, ifNotExists, isUnique, relation, keys);
+        return new DdlSyntax.CreateIndex(name, ifNotExists, isUnique, relation, keys, predicate);
     }
 
     static SequenceOptions parseSequenceOptions(TokenCursor tokens) {

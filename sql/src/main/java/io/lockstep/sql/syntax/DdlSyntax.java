@@ -24,7 +24,12 @@ public sealed interface DdlSyntax {
             implements DdlSyntax {}
 
     record CreateIndex(
-            @Nullable String name, boolean ifNotExists, boolean isUnique, RelationName relation, List<SortItem> keys)
+            @Nullable String name,
+            boolean ifNotExists,
+            boolean isUnique,
+            RelationName relation,
+            List<SortItem> keys,
+            @Nullable Term predicate)
             implements DdlSyntax {}
 
     record CreateSequence(RelationName name, boolean ifNotExists, SequenceOptions options) implements DdlSyntax {}

@@ -253,7 +253,8 @@ final class CatalogFunctions {
                 : new Definitions(namespace)
                         .printKeys(
                                 index,
-                                List.of(SortKey.ascending(index.getColumns().get(keyNumber - 1))));
+                                List.of(SortKey.ascending(
+                                        index.keys().get(keyNumber - 1).column())));
     }
 
     private static @Nullable Object getConstraintDefinition(Namespace namespace, Object[] arguments) {

@@ -17,6 +17,7 @@ import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Prints the definitions of catalog objects as SQL, with the names that a session with one search path has to write. */
@@ -47,20 +48,48 @@ record Definitions(Namespace namespace) {
     }
 
     String printIndex(Index index) {
-        return "CREATE %sINDEX %s ON %s USING btree (%s)"
+        return "CREATE %sINDEX %s ON %s USING btree (%s)%s"
                 .formatted(
                         index.isUnique() ? "UNIQUE " : "",
                         Identifiers.quote(namespace.getLocalName(index.name())),
                         namespace.formatQualifiedName(getRelationName(index)),
-                        printKeys(index, index.keys()));
+                        printKeys(index, index.keys()),
+                        index.predicate() == null
+                                ? ""
+                                : " WHERE (" + printExpressions(index, List.of(index.predicate())) + ")");
+    }
+
+    String printExpressions(Index index, List<Expression> expressions) {
+        return createPrinter(namespace.catalog().getTable(index.relationId())).printAll(expressions);
     }
 
     String printKeys(Index index, List<SortKey> keys) {
+        List<String> names = Lists.transform(keys, key -> printKeyValue(index, key.column()));
+        return new ExpressionPrinter(names)
+                .printKeys(IntStream.range(0, keys.size())
+                        .mapToObj(i -> keys.get(i).withColumn(i))
+                        .toList());
+    }
+
+    private String printKeyValue(Index index, int column) {
+        if (column < 0) {
+            String text = printExpressions(index, List.of(index.expressions().get(~column)));
+            // Only a function call needs no parentheses.
+            return (index.expressions().get(~column) instanceof Expression.Call call
+                            && Character.isLetter(call.function().charAt(0)))
+                    ? text
+                    : "(" + text + ")";
+        }
         View view = namespace.catalog().findView(index.relationId());
-        ExpressionPrinter printer = view == null
-                ? createPrinter(namespace.catalog().getTable(index.relationId()))
-                : new ExpressionPrinter(Lists.transform(view.columns(), column -> Identifiers.quote(column.name())));
-        return printer.printKeys(keys);
+        return Identifiers.quote(
+                view == null
+                        ? namespace
+                                .catalog()
+                                .getTable(index.relationId())
+                                .columns()
+                                .get(column)
+                                .name()
+                        : view.columns().get(column).name());
     }
 
     String getRelationName(Index index) {

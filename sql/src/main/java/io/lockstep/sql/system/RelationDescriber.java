@@ -2,6 +2,7 @@ package io.lockstep.sql.system;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.analyzer.ViewText;
 import io.lockstep.sql.catalog.Catalog;
@@ -171,6 +172,7 @@ final class RelationDescriber {
 
     private void describeIndex(Index index) {
         int keyCount = index.keys().size();
+        List<Integer> keyColumns = Lists.transform(index.keys(), key -> Math.max(-1, key.column()));
         Table table = catalog.findTable(index.relationId());
         addClass(index, "i").set("relam", DatabaseDescriber.BTREE_METHOD_OID).set("relnatts", keyCount);
         rows.addRow("pg_index")
@@ -184,7 +186,17 @@ final class RelationDescriber {
                         table != null
                                 && table.hasPrimaryKey()
                                 && table.primaryKeyName().equals(index.name()))
-                .set("indkey", toAttributeNumbers(index.getColumns()))
+                .set("indkey", toAttributeNumbers(keyColumns))
+                .setLazily(
+                        "indexprs",
+                        () -> index.expressions().isEmpty()
+                                ? null
+                                : definitions.printExpressions(index, index.expressions()))
+                .setLazily(
+                        "indpred",
+                        () -> index.predicate() == null
+                                ? null
+                                : "(" + definitions.printExpressions(index, List.of(index.predicate())) + ")")
                 .set("indclass", Collections.nCopies(keyCount, DatabaseDescriber.OPERATOR_CLASS_OID))
                 .set("indcollation", Collections.nCopies(keyCount, 0L))
                 .set(
@@ -197,7 +209,7 @@ final class RelationDescriber {
                 .setName("schemaname", "indexname", index.name())
                 .set("indexdef", definitions.printIndex(index));
         for (ResultColumn column : catalog.getColumns(index.relationId())) {
-            int position = index.getColumns().indexOf(column.attributeNumber() - 1);
+            int position = keyColumns.indexOf(column.attributeNumber() - 1);
             if (position >= 0) {
                 addAttribute(index, position, column.name(), column.type());
             }

@@ -75,8 +75,8 @@ final class AnalyzerTest {
             CREATE TABLE n (id int PRIMARY KEY, email text UNIQUE) | UNIQUE without the shard key
             CREATE TABLE n (id int PRIMARY KEY, pid int REFERENCES p ON DELETE CASCADE) | CASCADE
             CREATE TABLE n (id int PRIMARY KEY REFERENCES p ON DELETE SET NULL) | SET NULL
-            CREATE INDEX ON p (name) WHERE id > 1 | WHERE
-            CREATE INDEX ON p (lower(name)) | expression
+            CREATE UNIQUE INDEX ON p (name) WHERE id > 1 | WHERE
+            CREATE UNIQUE INDEX ON p (lower(name)) | expression
             ALTER TABLE p ALTER name TYPE varchar(8) | type
             """)
     void namesUnsupportedConstruct(String sql, String construct) {

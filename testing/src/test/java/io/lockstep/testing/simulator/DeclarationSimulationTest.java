@@ -105,13 +105,58 @@ final class DeclarationSimulationTest extends ScriptedSimulationBase {
 
     @Test
     void newSessionsGetTheDefaultsOfTheDatabase() {
-        first.execute("ALTER DATABASE lockstep SET statement_timeout = 1000");
+        first.execute("ALTER SYSTEM SET statement_timeout = 1000");
         assertThat(first.query("ALTER DATABASE lockstep SET statement_timeout = 'soon'"))
                 .isEqualTo("ERROR 22023");
         assertThat(openSession(2).query("SELECT pg_sleep(2)")).isEqualTo("ERROR 57014");
 
         first.execute("ALTER DATABASE lockstep RESET statement_timeout");
         openSession(2).execute("SELECT pg_sleep(2)");
+    }
+
+    @Test
+    void queriesReadOnlyTheirRowsThroughAnExpressionOrPartialIndex() {
+        first.execute(
+                "SET lockstep.atomicity = 'per_key'",
+                "CREATE TABLE people (id int PRIMARY KEY, old int, email varchar(50), data jsonb, state text)",
+                "ALTER TABLE people DROP old",
+                "INSERT INTO people SELECT n, 'User' || n, jsonb_build_object('city', 'c' || n % 10), CASE WHEN n % 2 = 0 THEN 'open' END FROM generate_series(1, 100) n",
+                "CREATE INDEX ON people (lower(email))",
+                "CREATE INDEX open_by_city ON people ((data ->> 'city'), id DESC) WHERE state = 'open'");
+        String byEmail = "SELECT id FROM people WHERE lower(email) = 'user7'";
+        String byCity =
+                "SELECT id FROM people WHERE data ->> 'city' = 'c7' AND state = 'open' ORDER BY id DESC LIMIT 2";
+        first.execute(
+                "UPDATE people SET state = 'open' WHERE id IN (7, 17, 27)",
+                "UPDATE people SET email = 'USER7' WHERE id = 8",
+                "DELETE FROM people WHERE id = 7");
+
+        for (String change : List.of(
+                "SELECT",
+                "ALTER TABLE people ADD age int DEFAULT 30",
+                "ALTER TABLE people RENAME TO persons; ALTER TABLE persons RENAME TO people")) {
+            first.execute(change);
+            assertThat(second.execute(byEmail)).isEqualTo("8");
+            assertThat(second.execute(byCity)).isEqualTo("27;17");
+            assertThat(second.execute("EXPLAIN ANALYZE " + byEmail))
+                    .contains("Index: people_lower_idx", "Received from people: 1;");
+            assertThat(second.execute("EXPLAIN " + byCity))
+                    .contains("Index: open_by_city")
+                    .doesNotContain("followed by a sort");
+        }
+        assertThat(second.execute("SELECT count(*), min(age) FROM people WHERE data ->> 'city' = 'c7'"))
+                .isEqualTo("9,30");
+        assertThat(second.execute("SELECT email, age FROM people WHERE lower(email) = 'user9'"))
+                .isEqualTo("User9,30");
+        assertThat(second.execute("SELECT query FROM pg_stat_statements WHERE query LIKE 'SELECT id%c7%'"))
+                .as("compiled with its literals")
+                .isEqualTo(byCity);
+        assertThat(first.execute("SELECT lockstep.verify('people') ->> 'mismatch_count'"))
+                .isEqualTo("0");
+        assertThat(first.query("ALTER TABLE people ALTER email TYPE text")).isEqualTo("ERROR 0A000");
+        first.execute("ALTER TABLE people DROP state");
+        assertThat(first.execute("SELECT indexname FROM pg_indexes ORDER BY 1"))
+                .isEqualTo("people_lower_idx;people_pkey");
     }
 
     private List<Integer> insertAlternately() {

@@ -11,11 +11,14 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.ComputedIndex;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /** What a catalog requires a dataflow to compute. The components are those of {@link DataflowDefinition}. */
 public record DataflowSpec(
@@ -44,6 +47,15 @@ public record DataflowSpec(
     /** Returns the specification of an index that {@link #isRequired}. */
     static DataflowSpec createForIndex(Catalog catalog, int indexId) {
         Index index = catalog.findIndex(indexId);
+        if (index != null && index.isComputed()) {
+            Table table = catalog.getTable(index.relationId());
+            ComputedIndex rows = new ComputedIndex(
+                    Plans.scanTable(table),
+                    index.expressions(),
+                    Objects.requireNonNullElse(index.predicate(), Expressions.TRUE));
+            return new DataflowSpec(
+                    table.id(), table.name(), indexId, rows.toPlan(), rows.toStoredKeys(index.keys()), true);
+        }
         return create(catalog, getRelationId(catalog, indexId), indexId, index == null ? IMPLICIT_KEYS : index.keys());
     }
 
