@@ -77,6 +77,12 @@ public sealed interface Operation {
     /** Sent by other shards. Returns one row per key: an index at or after the row's insertion, or null if there is no such row. */
     record FindRows(long catalogVersion, List<byte[]> storageKeys) implements Operation {}
 
+    /**
+     * Like {@link FindRows}, for a page of the keys of one table, from {@code fromStorageKey} on. The result is one value
+     * with their primary keys, and its index is at or after their insertion.
+     */
+    record ListKeys(long catalogVersion, byte[] fromStorageKey) implements Operation {}
+
     /** A {@link ShardStatement} with its plan named by id, and its packed parameters as a range of an immutable array. */
     record Call(
             UUID planId,

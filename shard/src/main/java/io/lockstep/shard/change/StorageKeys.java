@@ -28,7 +28,8 @@ public final class StorageKeys {
     /** The length of what precedes a primary key or an index entry key. */
     public static final int TABLE_PREFIX_BYTES = 7;
 
-    private static final int SHARD_PREFIX_BYTES = 2;
+    public static final int SHARD_PREFIX_BYTES = 2;
+
     private static final byte HEADER = 0;
     private static final byte CLIENT = 1;
     private static final byte DROPPED_TABLE = 2;

@@ -18,7 +18,7 @@ import java.util.Arrays;
  */
 public final class RemoteReferences {
     /** The id and the revision of the referencing table. */
-    private static final int CACHE_KEY_PREFIX_BYTES = 2 * Integer.BYTES;
+    public static final int CACHE_KEY_PREFIX_BYTES = 2 * Integer.BYTES;
 
     private static final int MAX_REUSED_KEY_BYTES = 4 << 10;
 

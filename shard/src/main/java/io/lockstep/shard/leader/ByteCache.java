@@ -33,9 +33,15 @@ final class ByteCache {
     private final ByteSlice result = new ByteSlice();
     private Generation young = new Generation();
     private Generation old = new Generation();
+    private int generationCount;
 
     ByteCache(long maxBytes) {
         this.maxGenerationBytes = Math.min(maxBytes / 2, MAX_GENERATION_BYTES);
+    }
+
+    /** Returns how often the young generation has been full. */
+    int generationCount() {
+        return generationCount;
     }
 
     /** Returns a reused slice, whose bytes stay valid until the next {@link #put} of that key. */
@@ -68,6 +74,7 @@ final class ByteCache {
         int pageCount = young.pageCount;
         young.put(hash, key, value);
         if (young.pageCount > pageCount && young.getSizeBytes() > maxGenerationBytes) {
+            generationCount++;
             old = young;
             young = new Generation();
         }

@@ -45,6 +45,7 @@ final class InDoubtReads {
                 listPreparesUnder(find.storageKeys().stream()
                         .map(key -> Arrays.copyOfRange(key, StorageKeys.TABLE_PREFIX_BYTES, key.length))
                         .toList());
+            case Operation.ListKeys _ -> prepares.listInDoubt(_ -> true);
             default -> List.of();
         };
     }
@@ -62,7 +63,7 @@ final class InDoubtReads {
             Consumer<ShardResult> responder,
             Runnable onOutdated) {
         // An entry from before a foreign key may still delete the parent row.
-        boolean abortsOutdated = operation instanceof Operation.FindRows;
+        boolean abortsOutdated = operation instanceof Operation.FindRows || operation instanceof Operation.ListKeys;
         List<LoopFuture<Boolean>> outcomes = relevant.stream()
                 .map(prepare -> prepares.awaitIfCommitted(prepare, abortsOutdated))
                 .toList();

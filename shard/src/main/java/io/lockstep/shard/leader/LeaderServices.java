@@ -106,7 +106,7 @@ public final class LeaderServices {
         this.keyFilter = new KeyFilter(memoryBytes / 6);
         this.readBudget = new ReadBudget(loop);
         this.otherShards = new ShardClient(runtime, replication.lane(), cluster);
-        this.references = new ReferenceChecker(loop, cluster, otherShards, memoryBytes / 6);
+        this.references = new ReferenceChecker(loop, cluster, otherShards, memoryBytes / 6, runtime.metrics());
         this.commitCounter = runtime.metrics().counter("lockstep.shard.commits");
         this.overloadCounter = runtime.metrics().counter("lockstep.shard.overload.refusals");
         this.offLoopCounter = runtime.metrics().counter("lockstep.shard.off.loop.requests");

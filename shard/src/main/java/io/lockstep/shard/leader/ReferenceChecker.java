@@ -16,7 +16,8 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.ByteSlice;
-import io.lockstep.storage.KeyCodec;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -41,23 +42,26 @@ final class ReferenceChecker {
     private final EventLoop loop;
     private final ClusterView cluster;
     private final ShardClient client;
-    private final ByteCache coveredKeys;
-    private final List<Check> checksAwaitingCut = new ArrayList<>();
+    private final CoveredKeySet coveredKeys;
+    private final ParentKeyLoader loader;
+    private final Counter requestCounter;
+    private final List<Runnable> tasksAwaitingCut = new ArrayList<>();
     private @Nullable Cancellable cutListener;
 
-    ReferenceChecker(EventLoop loop, ClusterView cluster, ShardClient client, long maxCacheBytes) {
+    ReferenceChecker(EventLoop loop, ClusterView cluster, ShardClient client, long maxCacheBytes, MeterRegistry metrics) {
         this.loop = loop;
         this.cluster = cluster;
         this.client = client;
-        this.coveredKeys = new ByteCache(maxCacheBytes);
+        this.coveredKeys = new CoveredKeySet(maxCacheBytes);
+        this.loader = new ParentKeyLoader(client, coveredKeys, this::awaitCoverage);
+        this.requestCounter = metrics.counter("lockstep.shard.reference.requests");
     }
 
     /** Returns those of {@code references} that are not cached, and need a {@link #check}. */
     List<RemoteReference> listUnknown(RemoteReferences references) {
         List<RemoteReference> unknown = null;
         for (int index = 0; index < references.size(); index++) {
-            ByteSlice key = references.getCacheKey(index);
-            if (coveredKeys.get(computeHash(key), key) == null) {
+            if (!coveredKeys.contains(references.getCacheKey(index))) {
                 unknown = unknown != null ? unknown : new ArrayList<>();
                 unknown.add(references.copyReference(index));
             }
@@ -67,22 +71,30 @@ final class ReferenceChecker {
 
     /** Asks the shards of {@code references}, and later calls {@code callback} once. */
     void check(List<RemoteReference> references, long catalogVersion, int timeoutMillis, Callback callback) {
+        requestCounter.increment();
         new Check(references, catalogVersion, callback).start(timeoutMillis);
     }
 
-    private void addCoveredKey(ByteSlice key) {
-        coveredKeys.addKey(computeHash(key), key);
+    private void awaitCoverage(int shardId, long index, Runnable task) {
+        if (cluster.latestCut().covers(shardId, index)) {
+            task.run();
+        } else {
+            awaitCut(() -> awaitCoverage(shardId, index, task));
+        }
     }
 
-    private static int computeHash(ByteSlice key) {
-        return (int) KeyCodec.hash(key.array(), key.offset(), key.length());
+    private void awaitCut(Runnable task) {
+        tasksAwaitingCut.add(task);
+        if (cutListener == null) {
+            cutListener = cluster.addCutListener(loop, this::onCut);
+        }
     }
 
     private void onCut() {
-        List<Check> waiting = List.copyOf(checksAwaitingCut);
-        checksAwaitingCut.clear();
-        waiting.forEach(Check::finishIfCovered);
-        if (checksAwaitingCut.isEmpty() && cutListener != null) {
+        List<Runnable> waiting = List.copyOf(tasksAwaitingCut);
+        tasksAwaitingCut.clear();
+        waiting.forEach(Runnable::run);
+        if (tasksAwaitingCut.isEmpty() && cutListener != null) {
             cutListener.cancel();
             cutListener = null;
         }
@@ -147,13 +159,13 @@ final class ReferenceChecker {
             Cut cut = cluster.latestCut();
             requiredIndexByShard.entrySet().removeIf(required -> cut.covers(required.getKey(), required.getValue()));
             if (requiredIndexByShard.isEmpty()) {
-                references.forEach(reference -> addCoveredKey(new ByteSlice().wrap(reference.cacheKey())));
+                for (RemoteReference reference : references) {
+                    coveredKeys.add(new ByteSlice().wrap(reference.cacheKey()));
+                    loader.recordMiss(reference, catalogVersion);
+                }
                 finish(references.getFirst(), null);
             } else if (!finished) {
-                checksAwaitingCut.add(this);
-                if (cutListener == null) {
-                    cutListener = cluster.addCutListener(loop, ReferenceChecker.this::onCut);
-                }
+                awaitCut(this::finishIfCovered);
             }
         }
 

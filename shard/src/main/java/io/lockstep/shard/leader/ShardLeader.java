@@ -258,6 +258,7 @@ public final class ShardLeader {
                 outcomeQueries.answerQuery(request, query, result -> respond(request, result));
             case Operation.ReadPosition _ -> confirmAndRespond(request, List.of());
             case Operation.FindRows find -> findRows(request, find);
+            case Operation.ListKeys list -> listKeys(request, list);
         }
     }
 
@@ -285,6 +286,17 @@ public final class ShardLeader {
         log.readOffLoop(request, task, () -> {
             if (!log.isClosed()) {
                 insertions.awaitLoaded(() -> reportFoundRows(request, find, exists));
+            }
+        });
+    }
+
+    private void listKeys(ActiveRequest request, Operation.ListKeys list) {
+        log.advanceCatalog(list.catalogVersion());
+        KeyListing listing = new KeyListing(list);
+        log.readOffLoop(request, listing, () -> {
+            if (!log.isClosed()) {
+                List<Object[]> rows = List.<Object[]>of(new Object[] {listing.encodeKeys()});
+                confirmAndRespond(request, List.of(StatementResult.ofRows(rows)));
             }
         });
     }
