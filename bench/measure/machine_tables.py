@@ -33,6 +33,7 @@ COUNTERS = {
     "Writes that wait for admission": "gateway_admission_waits_total",
     "Reference checks that ask a shard": "shard_reference_requests_total",
     "Projector state reads": "projector_cache_misses_total",
+    "Those off the event loops": "projector_cache_read_aheads_total",
     "View block reads": "view_disk_reads_total",
 }
 

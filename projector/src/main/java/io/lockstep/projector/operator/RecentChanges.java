@@ -17,6 +17,11 @@ public final class RecentChanges {
     private static final int MIN_CAPACITY = 16;
     private static final int MAX_RETAINED_CAPACITY = 256;
 
+    /** Receives a key as a range of an array. */
+    public interface KeyVisitor {
+        void visit(byte[] array, int offset, int length);
+    }
+
     /** The key and then the value of each entry. */
     private final ByteWriter bytes = new ByteWriter();
 
@@ -87,6 +92,14 @@ public final class RecentChanges {
             }
         }
         return false;
+    }
+
+    public void forEachKey(KeyVisitor visitor) {
+        for (int entry = oldestEntry; entry < entryCount; entry++) {
+            if (successors[entry] != REMOVED) {
+                visitor.visit(array(), offsets[entry], keyLengths[entry]);
+            }
+        }
     }
 
     public void removeOldest() {

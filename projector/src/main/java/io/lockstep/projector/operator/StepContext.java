@@ -1,5 +1,7 @@
 package io.lockstep.projector.operator;
 
+import io.lockstep.projector.state.StateLoader;
+import io.lockstep.projector.state.StateTable;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.work.WorkMeter;
@@ -17,6 +19,11 @@ public interface StepContext {
                             + " bytes")
             .withHint("A view without a declared index is indexed by its first column.");
 
+    /** Receives weighted error rows. */
+    interface ErrorSink {
+        void accept(SqlError error, long weight);
+    }
+
     /** Counts one unit of work, and returns true if the operator must return {@code PENDING} instead of doing it. */
     boolean shouldYield();
 
@@ -30,6 +37,12 @@ public interface StepContext {
 
     /** Emits a weighted error row in place of a row whose expression failed. */
     void emitError(SqlError error, long weight);
+
+    /** Makes {@link #emitError} call {@code sink}, and returns the previous sink, which the caller restores. */
+    ErrorSink redirectErrors(ErrorSink sink);
+
+    /** Creates a loader whose completion runs another slice. */
+    StateLoader createLoader(StateTable table);
 
     /** Like {@link #emitError}, for a row whose key exceeds {@link ChangeFormat#MAX_KEY_BYTES}. */
     void emitLongKeyError(long weight);

@@ -1,6 +1,7 @@
 package io.lockstep.projector.stage;
 
 import io.lockstep.projector.operator.FanOutPolicy;
+import io.lockstep.projector.operator.StepContext;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.FanOutProgress;
@@ -23,6 +24,7 @@ final class FanOutBudget implements FanOutPolicy {
     private final DataflowDefinition definition;
     private final ClusterView cluster;
     private final StageOutput output;
+    private final StepContext.ErrorSink errors;
     private final boolean isViewStage;
     private final long repaidRowsPerCut;
     private final long minLargeRowCount;
@@ -47,10 +49,11 @@ final class FanOutBudget implements FanOutPolicy {
             StageId id,
             StageCheckpoint checkpoint,
             ClusterView cluster,
-            StageOutput output) {
+            StageOutput output, StepContext.ErrorSink errors) {
         this.definition = definition;
         this.cluster = cluster;
         this.output = output;
+        this.errors = errors;
         isViewStage = id.stage() == StreamId.VIEW_STAGE;
         repaidRowsPerCut = definition.fanOutBudgetRows() / CUTS_PER_BUDGET;
         minLargeRowCount = Math.max(2, definition.fanOutBudgetRows() / LARGE_FAN_OUTS_PER_BUDGET);
@@ -93,7 +96,7 @@ final class FanOutBudget implements FanOutPolicy {
             return;
         }
         if (endsSpan && isDeferring) {
-            output.writeError(MergedCuts.SKIPPED_CUT_ERROR, -1);
+            errors.accept(MergedCuts.SKIPPED_CUT_ERROR, -1);
             isDeferring = false;
         }
         if (endsSpan || joinedRowCount > 0) {
@@ -136,7 +139,7 @@ final class FanOutBudget implements FanOutPolicy {
             if (isWaiting) {
                 return Decision.WAIT;
             }
-            output.writeError(MergedCuts.SKIPPED_CUT_ERROR, 1);
+            errors.accept(MergedCuts.SKIPPED_CUT_ERROR, 1);
             isDeferring = true;
         }
         return Decision.DEFER;

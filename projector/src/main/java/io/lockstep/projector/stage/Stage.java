@@ -12,6 +12,8 @@ import io.lockstep.projector.operator.StepContext;
 import io.lockstep.projector.operator.UnionOperator;
 import io.lockstep.projector.operator.ValueTooLargeException;
 import io.lockstep.projector.state.StageState;
+import io.lockstep.projector.state.StateLoader;
+import io.lockstep.projector.state.StateTable;
 import io.lockstep.projector.state.StoreUpdate;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -63,6 +65,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     private final FanOutBudget fanOuts;
     private final Checkpointer checkpointer;
     private final List<StageInput> inputs = new ArrayList<>();
+    private ErrorSink errorSink;
     private Operator root = new UnionOperator(List.of());
 
     /** While the stage is idle, the cut of its group replaces this. */
@@ -129,7 +132,8 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         lastActiveCut = completedCut;
         state = new StageState(services.cache(), id.toStatePrefix(), stored != null);
         output = new StageOutput(id, routing, checkpoint, state, services, onFailure);
-        fanOuts = new FanOutBudget(definition, id, checkpoint, services.cluster(), output);
+        errorSink = output::writeError;
+        fanOuts = new FanOutBudget(definition, id, checkpoint, services.cluster(), output, this::emitError);
         checkpointer = new Checkpointer(
                 id, checkpoint, state, output, fanOuts, !definition.isChangeFeed(), services, this::wake);
     }
@@ -245,7 +249,19 @@ public final class Stage implements StepContext, SharedWatermark.Member {
 
     @Override
     public void emitError(SqlError error, long weight) {
-        output.writeError(error, weight);
+        errorSink.accept(error, weight);
+    }
+
+    @Override
+    public ErrorSink redirectErrors(ErrorSink sink) {
+        ErrorSink previous = errorSink;
+        errorSink = sink;
+        return previous;
+    }
+
+    @Override
+    public StateLoader createLoader(StateTable table) {
+        return new StateLoader(state, table, services.scheduler().getLoop(), this::wake, onFailure::accept);
     }
 
     @Override

@@ -9,6 +9,7 @@ public final class CacheBudget {
     private final int cacheCount;
     private final AtomicLong usedBytes = new AtomicLong();
     private final LongAdder missCount = new LongAdder();
+    private final LongAdder readAheadCount = new LongAdder();
 
     public CacheBudget(long capacityBytes, int cacheCount) {
         this.capacityBytes = capacityBytes;
@@ -23,6 +24,11 @@ public final class CacheBudget {
         return missCount.sum();
     }
 
+    /** Returns how many of the misses were read off the event loops. */
+    public long readAheadCount() {
+        return readAheadCount.sum();
+    }
+
     /** Returns what one cache may use whatever the others do. */
     long getGuaranteedBytes() {
         return capacityBytes / cacheCount;
@@ -35,6 +41,11 @@ public final class CacheBudget {
 
     void addUsedBytes(long byteCount) {
         usedBytes.addAndGet(byteCount);
+    }
+
+    void countReadAhead(int keyCount) {
+        missCount.add(keyCount);
+        readAheadCount.add(keyCount);
     }
 
     void countMiss() {

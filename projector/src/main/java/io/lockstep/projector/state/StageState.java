@@ -26,6 +26,7 @@ public final class StageState {
     private long loadedBytes;
     private int nextTableNumber;
     private boolean hasInlineLongValues;
+    private boolean isClosed;
 
     /** {@code isRecovered} tells whether the store may already have keys under {@code prefix}. */
     public StageState(StateCache cache, byte[] prefix, boolean isRecovered) {
@@ -117,6 +118,7 @@ public final class StageState {
 
     /** Returns the memory of all records to the cache. */
     public void close() {
+        isClosed = true;
         arena.removeAllPages();
         tables.forEach(table -> cache.addUsedBytes(-table.getIndexBytes()));
         tables.clear();
@@ -132,6 +134,10 @@ public final class StageState {
 
     RecordArena arena() {
         return arena;
+    }
+
+    boolean isClosed() {
+        return isClosed;
     }
 
     boolean isRecovered() {

@@ -66,6 +66,14 @@ public final class StateCache {
         return store.get(storeKey);
     }
 
+    void countReadAhead(int keyCount) {
+        budget.countReadAhead(keyCount);
+    }
+
+    StateReader store() {
+        return store;
+    }
+
     void scanStored(byte[] from, byte[] to, StateReader.EntryVisitor visitor) {
         store.scan(from, to, false, visitor);
     }

@@ -7,6 +7,7 @@ import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.KeyCodec;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class StateTable {
     /** Scanning a record costs about a tenth of reading it by key, so preloading at most doubles the cost of the misses. */
     private static final int MISSES_PER_PRELOAD = 16;
+
+    private static final int MAX_PRELOADS_PER_BATCH = 4;
 
     /** About 128 small records. */
     private static final int PRELOAD_BYTES = 6 << 10;
@@ -109,6 +112,31 @@ public final class StateTable {
         return record.readValue().readBytes(record.valueLength());
     }
 
+    boolean hasUncachedKeys() {
+        return hasUncachedKeys;
+    }
+
+    /** Returns the key in the store of a record that is not cached, or null. Long keys are left to {@link #find}. */
+    byte @Nullable [] findUncachedStoreKey(byte[] key, int keyOffset, int keyLength) {
+        return keyLength > MAX_KEY_BYTES
+                        || index.find(KeyCodec.hash(key, keyOffset, keyLength), key, keyOffset, keyLength) != 0
+                ? null
+                : toStoreKey(key, keyOffset, keyLength);
+    }
+
+    /** Caches the {@code values} of the first of {@code storeKeys}. The value of an absent key is empty. */
+    void addLoadedRecords(List<byte[]> storeKeys, List<byte[]> values) {
+        for (int i = 0; i < values.size(); i++) {
+            addRecordIfAbsent(storeKeys.get(i), values.get(i).length == 0 ? null : values.get(i));
+        }
+        state.cache().countReadAhead(values.size());
+        for (int count = Math.min(values.size() / MISSES_PER_PRELOAD, MAX_PRELOADS_PER_BATCH);
+                count > 0 && nextPreloadKey != null;
+                count--) {
+            preloadRecords(nextPreloadKey);
+        }
+    }
+
     static byte[] computeDigest(byte[] array, int offset, int length) {
         return Hashing.sha256().hashBytes(array, offset, length).asBytes();
     }
@@ -151,12 +179,13 @@ public final class StateTable {
     }
 
     private byte @Nullable [] readStored(byte[] key, int keyOffset, int keyLength) {
-        if (!hasUncachedKeys) {
-            return null;
-        }
+        return hasUncachedKeys ? state.cache().readStored(toStoreKey(key, keyOffset, keyLength)) : null;
+    }
+
+    private byte[] toStoreKey(byte[] key, int keyOffset, int keyLength) {
         byte[] storeKey = Arrays.copyOf(prefix, prefix.length + keyLength);
         System.arraycopy(key, keyOffset, storeKey, prefix.length, keyLength);
-        return state.cache().readStored(storeKey);
+        return storeKey;
     }
 
     private long load(long hash, byte[] key, int keyOffset, int keyLength) {
@@ -178,15 +207,19 @@ public final class StateTable {
                 nextPreloadKey = storeKey;
                 return false;
             }
-            int keyLength = storeKey.length - prefix.length;
-            long hash = KeyCodec.hash(storeKey, prefix.length, keyLength);
-            // Release 0.3.0 stored longer keys, which no lookup can reach.
-            if (keyLength <= MAX_KEY_BYTES && index.find(hash, storeKey, prefix.length, keyLength) == 0) {
-                addRecord(hash, storeKey, prefix.length, keyLength, stored);
-            }
+            addRecordIfAbsent(storeKey, stored);
             return true;
         });
         hasUncachedKeys = nextPreloadKey != null;
+    }
+
+    private void addRecordIfAbsent(byte[] storeKey, byte @Nullable [] stored) {
+        int keyLength = storeKey.length - prefix.length;
+        long hash = KeyCodec.hash(storeKey, prefix.length, keyLength);
+        // Release 0.3.0 stored longer keys, which no lookup can reach.
+        if (keyLength <= MAX_KEY_BYTES && index.find(hash, storeKey, prefix.length, keyLength) == 0) {
+            addRecord(hash, storeKey, prefix.length, keyLength, stored);
+        }
     }
 
     private long addRecord(long hash, byte[] key, int keyOffset, int keyLength, byte @Nullable [] stored) {

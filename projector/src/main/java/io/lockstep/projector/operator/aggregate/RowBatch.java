@@ -2,6 +2,7 @@ package io.lockstep.projector.operator.aggregate;
 
 import io.lockstep.projector.operator.KeyEncoder;
 import io.lockstep.projector.operator.Operator;
+import io.lockstep.projector.operator.ReadAheadOperator;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.projector.state.StateTable;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -20,6 +21,7 @@ final class RowBatch {
 
     private final StepContext context;
     private final AggregateOperator.Input input;
+    private final Operator rows;
     private final KeyEncoder keyEncoder;
     private final StateTable groups;
 
@@ -42,6 +44,7 @@ final class RowBatch {
         this.groups = groups;
         bytes = context.createBuffer();
         keyEncoder = KeyEncoder.ofColumns(input.keyFields());
+        rows = new ReadAheadOperator(context, input.operator(), keyEncoder, groups);
         offsetsPerRow = 3 + input.argumentFields().length;
         offsets = new int[MAX_ROW_COUNT * offsetsPerRow];
     }
@@ -52,7 +55,6 @@ final class RowBatch {
         index = 0;
         bytes.resetAndTrim();
         RowCodec.writeValue(bytes, true);
-        Operator rows = input.operator();
         Operator.PollResult result = Operator.PollResult.CHANGE;
         while (rowCount < MAX_ROW_COUNT
                 && bytes.size() < MAX_BYTES

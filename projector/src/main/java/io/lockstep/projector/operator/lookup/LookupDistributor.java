@@ -4,6 +4,8 @@ import io.lockstep.projector.operator.EncodedChange;
 import io.lockstep.projector.operator.KeyEncoder;
 import io.lockstep.projector.operator.LookupEncoder;
 import io.lockstep.projector.operator.Operator;
+import io.lockstep.projector.operator.ReadAheadOperator;
+import io.lockstep.projector.state.StateLoader;
 import io.lockstep.projector.operator.RecentChanges;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.projector.state.StageState;
@@ -35,6 +37,7 @@ public final class LookupDistributor extends Operator {
     private final KeyEncoder keyEncoder;
     private final Consumer<EncodedChange> sink;
     private final ReferencedKey key;
+    private final StateLoader loader;
     private final IntArrayList partitions = new IntArrayList();
     private final EncodedChange output = new EncodedChange();
 
@@ -53,7 +56,6 @@ public final class LookupDistributor extends Operator {
             int keyCount,
             Consumer<EncodedChange> sink) {
         this.context = context;
-        this.references = references;
         this.sink = sink;
         channels = lookups.stream().mapToInt(Input::channel).toArray();
         encoders = lookups.stream()
@@ -62,6 +64,8 @@ public final class LookupDistributor extends Operator {
         this.keyCount = keyCount;
         keyEncoder = KeyEncoder.ofLeadingColumns(keyCount);
         key = new ReferencedKey(state, lookups.size());
+        loader = context.createLoader(key.table());
+        this.references = new ReadAheadOperator(context, references, keyEncoder, key.table());
     }
 
     /** Applies the lookups' changes first, so that a new reference receives only the final version of a row. */
@@ -84,8 +88,14 @@ public final class LookupDistributor extends Operator {
 
     /** Returns whether the current lookup has no more changes in this step. */
     private boolean applyLookupChanges() {
-        isEncoderComplete = isEncoderComplete || encoders[lookupIndex].poll() == PollResult.END;
-        while (isEncoderComplete && heldChanges.size() > 0 && !context.shouldYield()) {
+        if (!isEncoderComplete && encoders[lookupIndex].poll() == PollResult.END) {
+            isEncoderComplete = true;
+            if (loader.isNeeded()) {
+                heldChanges.forEachKey(loader::addKey);
+                loader.startLoading();
+            }
+        }
+        while (isEncoderComplete && heldChanges.size() > 0 && !loader.isLoading() && !context.shouldYield()) {
             applyOldestChange();
         }
         if (!isEncoderComplete || heldChanges.size() > 0) {

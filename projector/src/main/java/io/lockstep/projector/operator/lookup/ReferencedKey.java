@@ -33,6 +33,10 @@ final class ReferencedKey {
         record = state.createCursor();
     }
 
+    StateTable table() {
+        return keys;
+    }
+
     void moveTo(ByteWriter key) {
         buffer.reset();
         buffer.appendBytes(key.array(), 0, key.size());
