@@ -71,7 +71,9 @@ public final class ProjectorHost {
         runtime.metrics()
                 .more()
                 .counter("lockstep.projector.cache.misses", List.of(), cacheBudget, CacheBudget::missCount);
-        runtime.metrics().more().counter("lockstep.projector.cache.read.aheads", List.of(), cacheBudget, CacheBudget::readAheadCount);
+        runtime.metrics()
+                .more()
+                .counter("lockstep.projector.cache.read.aheads", List.of(), cacheBudget, CacheBudget::readAheadCount);
         var _ = RpcEndpoint.bind(runtime.network(), Service.PROJECTOR.addressOn(runtime.nodeId()), this::onRequest);
     }
 

@@ -36,7 +36,8 @@ class ReadAheadTest {
 
     private static List<Long> computeFrameHashes(long memoryBytes) {
         var fixture = new ProjectorFixture(1, memoryBytes);
-        var views = List.of(fixture.createView(FAILING_QUERY, false, 1, 3), fixture.createView(FAILING_QUERY, false, 2, 3));
+        var views =
+                List.of(fixture.createView(FAILING_QUERY, false, 1, 3), fixture.createView(FAILING_QUERY, false, 2, 3));
         changeRows(fixture);
         fixture.publishCutAndAwaitViews();
         return views.stream()

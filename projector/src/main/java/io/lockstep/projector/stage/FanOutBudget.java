@@ -49,7 +49,8 @@ final class FanOutBudget implements FanOutPolicy {
             StageId id,
             StageCheckpoint checkpoint,
             ClusterView cluster,
-            StageOutput output, StepContext.ErrorSink errors) {
+            StageOutput output,
+            StepContext.ErrorSink errors) {
         this.definition = definition;
         this.cluster = cluster;
         this.output = output;

@@ -107,7 +107,8 @@ final class ParentKeyLoader {
     }
 
     private void addPage(Cursor cursor, ShardResult result) {
-        byte[] encodedKeys = (byte[]) result.statements().getFirst().decodeRows().getFirst()[0];
+        byte[] encodedKeys =
+                (byte[]) result.statements().getFirst().decodeRows().getFirst()[0];
         ByteWriter cacheKey = new ByteWriter();
         ByteSlice slice = new ByteSlice();
         cacheKey.writeBytes(cursor.cacheKeyPrefix);

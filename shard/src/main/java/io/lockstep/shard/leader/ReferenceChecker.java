@@ -48,7 +48,8 @@ final class ReferenceChecker {
     private final List<Runnable> tasksAwaitingCut = new ArrayList<>();
     private @Nullable Cancellable cutListener;
 
-    ReferenceChecker(EventLoop loop, ClusterView cluster, ShardClient client, long maxCacheBytes, MeterRegistry metrics) {
+    ReferenceChecker(
+            EventLoop loop, ClusterView cluster, ShardClient client, long maxCacheBytes, MeterRegistry metrics) {
         this.loop = loop;
         this.cluster = cluster;
         this.client = client;
