@@ -208,7 +208,7 @@ final class ShardReplica implements StateMachine {
                     shardId,
                     position.term(),
                     position.index(),
-                    state.getSettledCatalogVersion(),
+                    leader.findSettledCatalogVersion(),
                     state.createPrepareStatus(cut));
         }
     }
@@ -288,6 +288,10 @@ final class ShardReplica implements StateMachine {
         scans.removeExpiredPins();
         if (leader != null) {
             leader.onTick();
+            if (!state.prepares().isEmpty()) {
+                // A newly received catalog may show that they are not outdated.
+                schedulePublish();
+            }
         }
         ClusterNode node = metadata.nodes().get(context.nodeId());
         drainTicks = node != null && node.draining() ? drainTicks + 1 : 0;
@@ -300,7 +304,8 @@ final class ShardReplica implements StateMachine {
 
     private void scheduleCleanup(Catalog catalog) {
         if (!cleanupScheduled
-                && catalog.version() == state.getSettledCatalogVersion()
+                && catalog.version() == state.catalogVersion()
+                && !state.hasPrepareOfEarlierVersion()
                 && catalog.version() > cleanedCatalogVersion) {
             cleanupScheduled = true;
             cleanedCatalogVersion = catalog.version();

@@ -10,7 +10,7 @@ public interface StatusReporter {
      * Reports a committed position of a shard that this node leads, for the next cut. Call it on the shard's lane
      * after applying entries, and on gaining leadership. It only stores the values; batching and retransmission follow.
      *
-     * @param catalogVersion the latest catalog version in the shard's log that no unresolved prepare entry precedes
+     * @param catalogVersion the latest catalog version in the shard's log that outdates no unresolved prepare entry
      */
     void reportCommit(int shardId, long term, long index, long catalogVersion, PrepareStatus prepares);
 

@@ -11,12 +11,14 @@ import io.lockstep.protocol.shard.PrepareId;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.shard.execution.PlanSchema;
 import io.lockstep.shard.execution.TableSet;
 import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.OpenPrepares;
 import io.lockstep.shard.state.PrepareRecord;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.storage.ByteKey;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -64,7 +66,8 @@ final class PrepareManager {
             addPrepare(
                     entry.index(),
                     entry.record(),
-                    heldLocks.stream().map(held -> restoreClaim(held, ownerIds)).toList());
+                    heldLocks.stream().map(held -> restoreClaim(held, ownerIds)).toList(),
+                    null);
         }
         resolveCommittedPrepares();
         List.copyOf(preparesByIndex.values()).forEach(this::startPeriodicQuery);
@@ -93,8 +96,8 @@ final class PrepareManager {
     }
 
     /** Takes ownership of {@code claims}. */
-    void addPrepare(long index, PrepareRecord record, List<LockClaim> claims) {
-        preparesByIndex.put(index, new PreparedTransaction(index, record, claims));
+    void addPrepare(long index, PrepareRecord record, List<LockClaim> claims, @Nullable List<PlanSchema> schemas) {
+        preparesByIndex.put(index, new PreparedTransaction(index, record, claims, schemas));
         if (cutListener == null) {
             cutListener = services.cluster.addCutListener(services.loop, this::resolveCommittedPrepares);
         }
@@ -112,7 +115,30 @@ final class PrepareManager {
     }
 
     boolean hasOutdatedPrepares() {
-        return !isEmpty() && preparesByIndex.firstEntry().getValue().record.catalogVersion() < log.catalogVersion();
+        if (isEmpty() || preparesByIndex.firstEntry().getValue().record.catalogVersion() == log.catalogVersion()) {
+            return false;
+        }
+        return preparesByIndex.values().stream().anyMatch(this::isOutdated);
+    }
+
+    private boolean isOutdated(PreparedTransaction prepare) {
+        return prepare.isOutdatedAt(
+                log.catalogVersion(), services.cluster.metadata().catalog());
+    }
+
+    /** Returns the applied catalog version, or that of the oldest open entry whose tables have changed since. */
+    long findSettledCatalogVersion() {
+        Catalog catalog = services.cluster.metadata().catalog();
+        for (OpenPrepares.Entry entry : state.prepares().listEntries()) {
+            if (entry.record().catalogVersion() >= state.catalogVersion()) {
+                break;
+            }
+            PreparedTransaction prepare = preparesByIndex.get(entry.index());
+            if (prepare == null || prepare.isOutdatedAt(state.catalogVersion(), catalog)) {
+                return entry.record().catalogVersion();
+            }
+        }
+        return state.catalogVersion();
     }
 
     /** Returns the entries that satisfy {@code condition} and may have committed. Those that are not applied have not. */
@@ -180,11 +206,12 @@ final class PrepareManager {
         }
     }
 
-    /** A schema change waits for the older entries, whose home may wait for that change or for its session's locks. */
+    /** A schema change waits for the entries that it outdates, whose home may wait for that change or for its session's locks. */
     private void startPeriodicQuery(PreparedTransaction prepare) {
         if (!prepare.hasPeriodicQuery && !prepare.isCommitted) {
             prepare.hasPeriodicQuery = true;
-            queryHome(prepare, /* abortsIfOutdated= */ true, _ -> prepare.hasPeriodicQuery = false);
+            boolean knowsSchema = services.cluster.metadata().catalog().version() >= log.catalogVersion();
+            queryHome(prepare, /* abortsIfOutdated= */ knowsSchema, _ -> prepare.hasPeriodicQuery = false);
         }
     }
 
@@ -196,7 +223,7 @@ final class PrepareManager {
         Operation query = new Operation.QueryOutcome(
                 record.globalId(),
                 new PrepareId(shardId, prepare.index),
-                abortsIfOutdated && record.catalogVersion() < log.catalogVersion(),
+                abortsIfOutdated && isOutdated(prepare),
                 precedesRecovery ? record.homeIndex() : null);
         services.otherShards.submit(record.globalId().homeShardId(), query, result -> {
             if (result.committed() && !precedesRecovery) {

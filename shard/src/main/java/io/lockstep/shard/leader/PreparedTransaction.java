@@ -1,8 +1,10 @@
 package io.lockstep.shard.leader;
 
 import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.shard.execution.PlanSchema;
 import io.lockstep.shard.execution.TableSet;
 import io.lockstep.shard.state.PrepareRecord;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.storage.ByteKey;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -19,6 +21,9 @@ final class PreparedTransaction {
     final PrepareRecord record;
     final List<LockClaim> claims;
 
+    /** The definitions under which its statements ran, or null if another leader ran them. */
+    private final @Nullable List<PlanSchema> schemas;
+
     /** Each completes with whether the entry has committed. */
     final Set<LoopFuture<Boolean>> resolutionWaiters = new LinkedHashSet<>(0);
 
@@ -32,10 +37,17 @@ final class PreparedTransaction {
     /** Built by the first read. */
     private @Nullable NavigableMap<byte[], TableSet> tablesByShardKey;
 
-    PreparedTransaction(long index, PrepareRecord record, List<LockClaim> claims) {
+    PreparedTransaction(long index, PrepareRecord record, List<LockClaim> claims, @Nullable List<PlanSchema> schemas) {
+        this.schemas = schemas;
         this.index = index;
         this.record = record;
         this.claims = claims;
+    }
+
+    /** Returns whether its statements might not be valid at {@code version}, as far as {@code catalog} shows. */
+    boolean isOutdatedAt(long version, Catalog catalog) {
+        return record.catalogVersion() < version
+                && (schemas == null || !schemas.stream().allMatch(schema -> schema.isValidAt(version, catalog)));
     }
 
     /** Returns the tables that are locked under the shard key value with which {@code key} starts. */

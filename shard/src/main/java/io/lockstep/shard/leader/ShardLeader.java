@@ -363,6 +363,11 @@ public final class ShardLeader {
         return log.catalogVersion();
     }
 
+    /** Returns the catalog version to report: no later change of the rows was made under definitions that it replaces. */
+    public long findSettledCatalogVersion() {
+        return prepares.findSettledCatalogVersion();
+    }
+
     public void onApplied() {
         log.onApplied();
     }

@@ -18,6 +18,7 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.shard.execution.CompiledPlan;
 import io.lockstep.shard.execution.Execution;
+import io.lockstep.shard.execution.PlanSchema;
 import io.lockstep.shard.execution.RemoteReference;
 import io.lockstep.shard.execution.TableSet;
 import io.lockstep.shard.state.CommitRecord;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -395,7 +397,12 @@ final class TransactionStep {
         List<LockClaim> claims = parts.stream().map(Transaction::getClaim).toList();
         PrepareRecord record = context.prepares.createRecord(
                 requireNonNull(requireNonNull(operation.scope()).globalId()), claims);
-        context.prepares.addPrepare(propose(record.toHeaderPrefix(), results), record, claims);
+        List<PlanSchema> schemas = Stream.concat(
+                        plans.stream().map(CompiledPlan::schema),
+                        parts.stream().flatMap(part -> part.usedSchemas.stream()))
+                .distinct()
+                .toList();
+        context.prepares.addPrepare(propose(record.toHeaderPrefix(), results), record, claims, schemas);
         context.services.recycleWriteSet(transaction.writeSet);
         parts.forEach(context.transactions::unregister);
         claims.forEach(context.locks::cancelWait);

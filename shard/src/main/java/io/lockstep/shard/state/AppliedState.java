@@ -155,11 +155,8 @@ public final class AppliedState {
         return lastSchemaOwnerId;
     }
 
-    /** Returns the catalog version from which on no later change of the rows was made under an earlier one. */
-    public long getSettledCatalogVersion() {
-        return prepares.isEmpty()
-                ? catalogVersion
-                : prepares.listEntries().getFirst().record().catalogVersion();
+    public boolean hasPrepareOfEarlierVersion() {
+        return !prepares.isEmpty() && prepares.listEntries().getFirst().record().catalogVersion() < catalogVersion;
     }
 
     public OpenPrepares prepares() {

@@ -217,8 +217,8 @@ class AtomicCommitSimulationTest extends ScriptedSimulationBase {
     void unknownOutcomeLeavesTheDecisionToTheHome() {
         BlockedCommit commit = new BlockedCommit();
         int homeNodeId = nodeIdsByShardId.get(HOME);
-        simulation.network().blockLink(homeNodeId, GATEWAY_ID);
-        simulation.network().partition(List.of(nodeIdsByShardId.get(PARTICIPANT)), List.of(0, 1, 2, homeNodeId));
+        IntStream.rangeClosed(0, GATEWAY_ID)
+                .forEach(nodeId -> simulation.network().blockLink(homeNodeId, nodeId));
 
         assertThat(commit.releaseAndWait()).isEqualTo("ERROR 08007");
 
@@ -250,6 +250,19 @@ class AtomicCommitSimulationTest extends ScriptedSimulationBase {
 
         assertThat(commit.session.awaitResult()).isEqualTo("ERROR 40001");
         assertTransferCount(0);
+    }
+
+    @Test
+    void unrelatedSchemaChangeNeitherWaitsNorAborts() {
+        BlockedCommit commit = new BlockedCommit();
+
+        observer.execute(
+                "CREATE TABLE notes (id int PRIMARY KEY)",
+                "CREATE MATERIALIZED VIEW account_count AS SELECT count(*) FROM accounts");
+        runForSeconds(3);
+
+        assertThat(commit.releaseAndWait()).isEmpty();
+        assertTransferCount(1);
     }
 
     @Test
