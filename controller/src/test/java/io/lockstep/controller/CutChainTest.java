@@ -44,17 +44,13 @@ class CutChainTest {
     }
 
     @Test
-    void cutRateIsLimitedUnderLoadAndDropsWhileViewsLag() {
+    void cutRateIsLimitedUnderLoadAndKeptWhileViewsLag() {
         ControllerCluster cluster = new ControllerCluster(2, 3);
         cluster.createView("v", Plans.scanTable(cluster.createTable("t")));
         assertThat(countCutsInLoadedSecond(cluster)).isBetween(250L, 360L);
 
         cluster.maxAppliedCut = cluster.getLatestCut().number();
         countCutsInLoadedSecond(cluster);
-        countCutsInLoadedSecond(cluster);
-        assertThat(countCutsInLoadedSecond(cluster)).isBetween(9L, 11L);
-
-        cluster.maxAppliedCut = Long.MAX_VALUE;
         countCutsInLoadedSecond(cluster);
         assertThat(countCutsInLoadedSecond(cluster)).isBetween(250L, 360L);
     }
