@@ -15,6 +15,7 @@ import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.protocol.cluster.MutableClusterView;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.StreamSubscriber;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.TuningConfig;
@@ -150,20 +151,22 @@ final class ProjectorFixture {
     MaintainedView createView(String query, boolean isFlat, int projectorPartitions, int viewPartitions) {
         publishCut();
         Plan plan = ((Command.Query) analyze(query)).plan();
+        List<SortKey> keys = List.of(SortKey.ascending(0));
         var definition = new DataflowDefinition(
                 dataflows.size() + 1,
                 1,
                 query,
                 1,
                 plan,
-                List.of(SortKey.ascending(0)),
+                keys,
                 isFlat,
                 cluster.latestCut(),
                 projectorPartitions,
                 viewPartitions,
                 compilerVersion,
                 fanOutBudgetRows,
-                /* restoreTarget= */ null);
+                /* restoreTarget= */ null,
+                fanOutBudgetRows == 0 ? null : IndexLayout.choose(plan, keys, isFlat, viewPartitions, 2));
         var dataflow = new Dataflow(
                 definition,
                 IntStream.range(0, projectorPartitions)

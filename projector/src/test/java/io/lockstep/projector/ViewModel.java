@@ -78,9 +78,12 @@ final class ViewModel implements StreamSubscriber.Listener {
     }
 
     Stream<Object[]> readRows() {
+        Evaluator filter = ExpressionCompiler.compile(layout.filter());
         Evaluator[] outputs = ExpressionCompiler.compileAll(layout.outputs());
         return spine.stream()
                 .flatMap(row -> joinLookups(row).stream())
+                .filter(row ->
+                        filter.evaluate(row, EvaluationContext.EMPTY) instanceof Boolean isAccepted && isAccepted)
                 .map(row -> Evaluator.evaluateAll(outputs, row, EvaluationContext.EMPTY));
     }
 

@@ -203,7 +203,8 @@ class CatalogUpgradeTest {
                 1,
                 compilerVersion,
                 /* fanOutBudgetRows= */ 0,
-                /* restoreTarget= */ null);
+                /* restoreTarget= */ null,
+                /* layout= */ null);
         dataflows.put(
                 dataflowId, new Dataflow(definition, List.of(List.of(0)), List.of(List.of(0)), 0, Dataflow.NEVER));
         return dataflowId;

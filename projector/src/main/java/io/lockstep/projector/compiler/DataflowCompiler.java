@@ -112,7 +112,8 @@ public final class DataflowCompiler {
                 input.source().apply(resources),
                 input.bindAllToSource(layout.spine().expressions()),
                 layout.keys(),
-                truncatesLongKeys,
+                layout.grouping(),
+                truncatesLongKeys && layout.grouping() == null,
                 viewPartition,
                 sink);
     }
@@ -188,13 +189,15 @@ public final class DataflowCompiler {
         RoutedRows source;
         List<Integer> sourceColumns;
         if (parentIndex < 0) {
-            List<Expression> columns =
-                    new ArrayList<>(Lists.transform(references, layout.spine().expressions()::get));
+            List<Expression> columns = new ArrayList<>(
+                    Lists.transform(references, layout.getReferencingRows().expressions()::get));
             layout.keys().stream()
                     .limit(1)
-                    .forEach(key -> columns.add(layout.spine().expressions().get(key.column())));
+                    .forEach(key -> columns.add(
+                            layout.getReferencingRows().expressions().get(key.column())));
             source = new RoutedRows(
-                    plans.compile(new Plan.Project(layout.spine().input(), columns)), routeByColumn(references.size()));
+                    plans.compile(new Plan.Project(layout.getReferencingRows().input(), columns)),
+                    routeByColumn(references.size()));
             sourceColumns = Plans.getOrdinals(references.size());
         } else {
             IndexLayout.Lookup parent = layout.lookups().get(parentIndex);

@@ -1,7 +1,9 @@
 package io.lockstep.projector.operator;
 
 import com.google.common.collect.Lists;
+import io.lockstep.protocol.layout.Grouping;
 import io.lockstep.protocol.stream.ChangeFormat;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.expression.Expression;
@@ -9,6 +11,7 @@ import io.lockstep.sql.packed.PackedContext;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.storage.PackedRow;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -29,7 +32,7 @@ public final class SpineEncoder extends Operator {
     /** The key columns in key order, which decides whose error a row reports. */
     private final Projection keys;
 
-    private final KeyEncoder keyEncoder;
+    private final BiConsumer<ByteWriter, PackedRow> keyWriter;
     private final boolean truncatesLongKeys;
     private final ToIntFunction<PackedRow> viewPartition;
     private final Consumer<EncodedChange> sink;
@@ -45,6 +48,7 @@ public final class SpineEncoder extends Operator {
             Operator input,
             List<Expression> columns,
             List<SortKey> indexKeys,
+            @Nullable Grouping grouping,
             boolean truncatesLongKeys,
             ToIntFunction<PackedRow> viewPartition,
             Consumer<EncodedChange> sink) {
@@ -63,7 +67,25 @@ public final class SpineEncoder extends Operator {
                         ? columns.get(index)
                         : new Expression.Literal(null, columns.get(index).type()))
                 .toList());
-        keyEncoder = new KeyEncoder(indexKeys);
+        keyWriter = grouping == null
+                ? new KeyEncoder(indexKeys)::writeKey
+                : createKeyWriter(grouping, indexKeys, columns.size() - 1);
+    }
+
+    private static BiConsumer<ByteWriter, PackedRow> createKeyWriter(
+            Grouping grouping, List<SortKey> indexKeys, int kindColumn) {
+        List<Grouping.RowKind> kinds = List.of(Grouping.RowKind.values());
+        List<byte[]> prefixes = kinds.stream()
+                .map(kind -> kind == Grouping.RowKind.FLAT_ROW ? new byte[0] : kind.createKeyPrefix())
+                .toList();
+        List<KeyEncoder> encoders = kinds.stream()
+                .map(kind -> new KeyEncoder(grouping.listStoredKeys(kind, indexKeys)))
+                .toList();
+        return (key, row) -> {
+            int kind = (int) row.getLong(kindColumn);
+            key.writeBytes(prefixes.get(kind));
+            encoders.get(kind).writeKey(key, row);
+        };
     }
 
     @Override
@@ -103,7 +125,7 @@ public final class SpineEncoder extends Operator {
         int partition = viewPartition.applyAsInt(row);
         change.reset(
                 partition, error == null ? ChangeFormat.SPINE_CHANNEL : ChangeFormat.ERROR_CHANNEL, input.weight());
-        keyEncoder.writeKey(change.key(), row);
+        keyWriter.accept(change.key(), row);
         if (change.key().size() > ChangeFormat.MAX_KEY_BYTES) {
             sendLongKeyError(partition);
             return;

@@ -19,8 +19,6 @@ final class FanOutBudget implements FanOutPolicy {
     /** With the default budget and a cut every 5 ms, this repays 200,000 rows per second. */
     private static final int CUTS_PER_BUDGET = 128;
 
-    private static final int LARGE_FAN_OUTS_PER_BUDGET = 256;
-
     private final DataflowDefinition definition;
     private final ClusterView cluster;
     private final StageOutput output;
@@ -57,7 +55,7 @@ final class FanOutBudget implements FanOutPolicy {
         this.errors = errors;
         isViewStage = id.stage() == StreamId.VIEW_STAGE;
         repaidRowsPerCut = definition.fanOutBudgetRows() / CUTS_PER_BUDGET;
-        minLargeRowCount = Math.max(2, definition.fanOutBudgetRows() / LARGE_FAN_OUTS_PER_BUDGET);
+        minLargeRowCount = DataflowDefinition.computeMinLargeRowCount(definition.fanOutBudgetRows());
         initialDebtRows = checkpoint.initialDebtRows();
         isDeferring = checkpoint.isDeferring();
     }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param fanOutBudgetRows how many joined rows a stage may rewrite in a burst before it defers further fan-outs to the end
  *     of a span of {@link MergedCuts}, or 0 if it never does
  * @param restoreTarget set if the dataflow has no view replicas, and only supplies its initial cut to those of another
+ * @param layout null if an earlier release started the dataflow
  */
 public record DataflowDefinition(
         long id,
@@ -35,7 +36,8 @@ public record DataflowDefinition(
         int viewPartitions,
         int compilerVersion,
         int fanOutBudgetRows,
-        @Nullable RestoreTarget restoreTarget) {
+        @Nullable RestoreTarget restoreTarget,
+        @Nullable IndexLayout layout) {
     /** Increases when the same definition compiles to other operators, and so to other state and frames. */
     public static final int COMPILER_VERSION = 4;
 
@@ -46,6 +48,7 @@ public record DataflowDefinition(
     public static final int CHANGE_FEED_INDEX_ID = 0;
 
     private static final long LARGE_STEP_BYTES_PER_ROW = 8;
+    private static final int LARGE_FAN_OUTS_PER_BUDGET = 256;
 
     public DataflowDefinition(
             long id,
@@ -71,7 +74,8 @@ public record DataflowDefinition(
                 viewPartitions,
                 COMPILER_VERSION,
                 /* fanOutBudgetRows= */ 0,
-                /* restoreTarget= */ null);
+                /* restoreTarget= */ null,
+                /* layout= */ null);
     }
 
     /** The view partitions of an active dataflow that have no usable replica. */
@@ -92,7 +96,8 @@ public record DataflowDefinition(
                 viewPartitions,
                 compilerVersion,
                 fanOutBudgetRows,
-                new RestoreTarget(id, partitions));
+                new RestoreTarget(id, partitions),
+                layout);
     }
 
     /** Returns whether release 0.3.0 started the dataflow, which then continues only until it meets a long value. */
@@ -110,8 +115,9 @@ public record DataflowDefinition(
         return compilerVersion >= 4;
     }
 
+    /** Returns the stored layout, or the one that the release which started the dataflow derived from its definition. */
     public IndexLayout planLayout() {
-        return planLayout(compilerVersion);
+        return layout != null ? layout : planLayout(compilerVersion);
     }
 
     /** Returns whether the compiler of {@code version} would store the same columns. */
@@ -123,6 +129,11 @@ public record DataflowDefinition(
         return version < 4
                 ? IndexLayout.planEagerly(plan, keys, flat, viewPartitions)
                 : IndexLayout.plan(plan, keys, flat, viewPartitions);
+    }
+
+    /** Returns the number of matches from which a change counts as a large fan-out under {@code budgetRows}. */
+    public static int computeMinLargeRowCount(int budgetRows) {
+        return Math.max(2, budgetRows / LARGE_FAN_OUTS_PER_BUDGET);
     }
 
     /** Returns the size from which replicas report a cut's changes in {@link FanOutProgress}. */

@@ -77,7 +77,7 @@ final class Factoriser {
                 yield new Factorisation(
                         Plans.addFilter(input.spine(), input.resolve(predicate)), input.joins(), input.columns());
             }
-            case Plan.Join join when shouldSwap(join) -> factoriseNode(swapInputs(join), flatColumns);
+            case Plan.Join join when shouldSwap(join, uniqueKeys) -> factoriseNode(swapInputs(join), flatColumns);
             case Plan.Join join when join.kind() != Plan.JoinKind.FULL -> factoriseJoin(join, flatColumns);
             default -> Factorisation.ofFlat(plan);
         };
@@ -170,7 +170,8 @@ final class Factoriser {
         };
     }
 
-    private boolean shouldSwap(Plan.Join join) {
+    /** Returns whether the left input of {@code join} is the one that can become a lookup. */
+    static boolean shouldSwap(Plan.Join join, UniqueKeys uniqueKeys) {
         return join.kind() == Plan.JoinKind.INNER
                 && !uniqueKeys.isUnique(join.right(), join.rightKeys())
                 && uniqueKeys.isUnique(join.left(), join.leftKeys());

@@ -3,10 +3,12 @@ package io.lockstep.protocol.layout;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one index of a view is stored: a sorted spine, and a lookup table for each join to a unique key. A read extends a
@@ -14,8 +16,23 @@ import java.util.List;
  *
  * @param keys the index keys as spine columns; the first one selects the view partition
  * @param outputs the columns of the view, as expressions over the combined row
+ * @param filter selects the combined rows that belong to the view
+ * @param referencingRows has the leading columns of {@code spine} and at least its references to lookups, and may be
+ *     cheaper to compute
+ * @param grouping set if the index is sorted by columns of lookups
  */
-public record IndexLayout(Plan.Project spine, List<SortKey> keys, List<Lookup> lookups, List<Expression> outputs) {
+public record IndexLayout(
+        Plan.Project spine,
+        List<SortKey> keys,
+        List<Lookup> lookups,
+        List<Expression> outputs,
+        Expression filter,
+        Plan.@Nullable Project referencingRows,
+        @Nullable Grouping grouping) {
+    public IndexLayout(Plan.Project spine, List<SortKey> keys, List<Lookup> lookups, List<Expression> outputs) {
+        this(spine, keys, lookups, outputs, Expressions.TRUE, null, null);
+    }
+
     /** Which rows of a lookup each view partition holds. */
     public enum Distribution {
         /** All rows. */
@@ -42,16 +59,36 @@ public record IndexLayout(Plan.Project spine, List<SortKey> keys, List<Lookup> l
     }
 
     /**
-     * Returns the layout of an index on the output columns {@code keys} of {@code query}. Every node derives the same
-     * layout from the same arguments, so the planner's choices are part of the stored format.
+     * Returns the layout for a new index on the output columns {@code keys} of {@code query}, which its dataflow stores.
+     *
+     * @param minLargeRowCount the rows from which a group of the index is not rewritten, or a key is not filtered in reads
+     */
+    public static IndexLayout choose(
+            Plan query, List<SortKey> keys, boolean isFlat, int viewPartitionCount, long minLargeRowCount) {
+        IndexLayout plain = plan(query, keys, isFlat, viewPartitionCount);
+        if (isFlat || !plain.hasFlatJoin()) {
+            return plain;
+        }
+        IndexLayout chosen = GroupingPlanner.planLayout(query, keys, viewPartitionCount, minLargeRowCount);
+        chosen = chosen != null
+                ? chosen
+                : ReadFilterPlanner.planLayout(query, keys, viewPartitionCount, minLargeRowCount);
+        return chosen != null ? chosen : plain;
+    }
+
+    /**
+     * Returns the layout with neither {@link #filter} nor {@link #grouping}. Dataflows that earlier releases started store
+     * no layout and have this one, so its result must not change.
      */
     public static IndexLayout plan(Plan query, List<SortKey> keys, boolean isFlat, int viewPartitionCount) {
-        return LayoutPlanner.planLayout(query, keys, isFlat, viewPartitionCount, /* storesFallibleOperands= */ false);
+        return LayoutPlanner.planLayout(
+                query, keys, isFlat, viewPartitionCount, LayoutPlanner.FallibleExpressions.STORE_WHOLE);
     }
 
     /** Like {@link #plan} under feature version 1, whose spine also stores those operands of an output that can fail. */
     public static IndexLayout planEagerly(Plan query, List<SortKey> keys, boolean isFlat, int viewPartitionCount) {
-        return LayoutPlanner.planLayout(query, keys, isFlat, viewPartitionCount, /* storesFallibleOperands= */ true);
+        return LayoutPlanner.planLayout(
+                query, keys, isFlat, viewPartitionCount, LayoutPlanner.FallibleExpressions.STORE_OPERANDS);
     }
 
     /** Returns whether {@link #plan} finds the lookups of an index in bounded time. Any other new index must be flat. */
@@ -66,6 +103,10 @@ public record IndexLayout(Plan.Project spine, List<SortKey> keys, List<Lookup> l
 
     private static boolean containsJoin(Plan plan) {
         return plan instanceof Plan.Join || Plans.getInputs(plan).stream().anyMatch(IndexLayout::containsJoin);
+    }
+
+    public Plan.Project getReferencingRows() {
+        return referencingRows == null ? spine : referencingRows;
     }
 
     public int spineColumnCount() {

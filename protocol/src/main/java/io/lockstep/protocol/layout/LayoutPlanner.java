@@ -16,23 +16,37 @@ import java.util.stream.Stream;
 
 /** Turns a {@link Factorisation} into an {@link IndexLayout} that stores only the columns that reads use. */
 final class LayoutPlanner {
+    /** Which expressions over the spine that can fail are stored, instead of being evaluated by reads. */
+    enum FallibleExpressions {
+        /** None, because the spine has rows that the view discards, or no key for an error. */
+        STORE_NONE,
+        /** Whole output columns. */
+        STORE_WHOLE,
+        /** Also the operands of an output, as under feature version 1. */
+        STORE_OPERANDS
+    }
+
     private final Factorisation factorisation;
-    private final boolean storesFallibleOperands;
+    private final FallibleExpressions fallibleExpressions;
     private final List<Expression> spineColumns = new ArrayList<>();
 
     /** The stored columns of each deferred join that is needed, by its index. */
     private final TreeMap<Integer, List<Expression>> valueColumns = new TreeMap<>();
 
-    private LayoutPlanner(Factorisation factorisation, boolean storesFallibleOperands) {
-        this.storesFallibleOperands = storesFallibleOperands;
+    private LayoutPlanner(Factorisation factorisation, FallibleExpressions fallibleExpressions) {
+        this.fallibleExpressions = fallibleExpressions;
         this.factorisation = factorisation;
     }
 
     static IndexLayout planLayout(
-            Plan query, List<SortKey> keys, boolean isFlat, int viewPartitionCount, boolean storesFallibleOperands) {
+            Plan query,
+            List<SortKey> keys,
+            boolean isFlat,
+            int viewPartitionCount,
+            FallibleExpressions fallibleExpressions) {
         Factorisation factorisation =
                 isFlat ? Factorisation.ofFlat(query) : Factoriser.factorise(query, listKeyColumns(query, keys));
-        return new LayoutPlanner(factorisation, storesFallibleOperands).buildLayout(keys, viewPartitionCount);
+        return new LayoutPlanner(factorisation, fallibleExpressions).buildLayout(keys, viewPartitionCount);
     }
 
     static List<Expression> listKeyColumns(Plan query, List<SortKey> keys) {
@@ -103,7 +117,8 @@ final class LayoutPlanner {
     }
 
     private void storeInputsOf(Expression expression) {
-        if (factorisation.canEvaluateOnSpine(expression)) {
+        if (factorisation.canEvaluateOnSpine(expression)
+                && (fallibleExpressions != FallibleExpressions.STORE_NONE || !Expressions.canFail(expression))) {
             addIfAbsent(spineColumns, expression);
         } else if (expression instanceof Expression.Column column) {
             addIfAbsent(
@@ -117,7 +132,7 @@ final class LayoutPlanner {
     /** Only the read knows whether it needs an operand, such as a branch of CASE, so it computes those that can fail. */
     private void storeOperandsOf(Expression expression) {
         for (Expression operand : Expressions.getChildren(expression)) {
-            if (!storesFallibleOperands && Expressions.canFail(operand)) {
+            if (fallibleExpressions != FallibleExpressions.STORE_OPERANDS && Expressions.canFail(operand)) {
                 storeOperandsOf(operand);
             } else if (!(operand instanceof Expression.Literal)) {
                 storeInputsOf(operand);

@@ -16,13 +16,24 @@ public final class LayoutPrinter {
     /** Returns a line for the spine and one for each lookup, with the view columns that each supplies. */
     public static List<String> print(IndexLayout layout, List<String> columnNames) {
         List<String> lines = new ArrayList<>();
-        lines.add("Flat columns (from " + listTables(layout.spine()) + "): " + listColumns(layout, -1, columnNames));
+        lines.add("Flat columns (from " + listTables(layout.getReferencingRows()) + "): "
+                + listColumns(layout, -1, columnNames));
         for (int i = 0; i < layout.lookups().size(); i++) {
             IndexLayout.Lookup lookup = layout.lookups().get(i);
             String distribution =
                     lookup.distribution().name().toLowerCase(Locale.ROOT).replace('_', '-');
             lines.add("Lookup columns (from " + listTables(lookup.plan()) + "; " + distribution + "): "
                     + listColumns(layout, i, columnNames));
+        }
+        Grouping grouping = layout.grouping();
+        if (grouping != null) {
+            lines.add("Sort keys from lookups (large groups are merged in the read): "
+                    + grouping.joinedKeys().stream()
+                            .map(key -> columnNames.get(layout.outputs().indexOf(key)))
+                            .collect(Collectors.joining(", ")));
+        }
+        if (!layout.filter().equals(Expressions.TRUE)) {
+            lines.add("Filter on lookups (applied in the read for keys with few rows)");
         }
         return lines;
     }

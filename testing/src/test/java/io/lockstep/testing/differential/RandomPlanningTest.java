@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import io.lockstep.projector.compiler.DataflowCompiler;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.simulation.SeedRunner;
 import io.lockstep.sql.analyzer.Analyzer;
@@ -50,7 +51,8 @@ class RandomPlanningTest {
     private static void compileRandomIndex(Catalog catalog, String sql, Choices choices) {
         Plan plan = Plans.inlineViews(((Command.Query) analyze(catalog, sql)).plan(), catalog);
         List<SortKey> keys = Lists.transform(
-                choices.drawSubset(Plans.getOrdinals(plan.types().size()), 2), SortKey::ascending);
+                choices.drawSubset(Plans.getOrdinals(plan.types().size()), 3), SortKey::ascending);
+        int viewPartitionCount = choices.drawInt(1, 3);
         var definition = new DataflowDefinition(
                 1,
                 1,
@@ -61,7 +63,11 @@ class RandomPlanningTest {
                 false,
                 Cut.createEmpty(0, 0, 0, 4),
                 choices.drawInt(1, 3),
-                choices.drawInt(1, 3));
+                viewPartitionCount,
+                DataflowDefinition.COMPILER_VERSION,
+                /* fanOutBudgetRows= */ 8,
+                /* restoreTarget= */ null,
+                IndexLayout.choose(plan, keys, /* isFlat= */ false, viewPartitionCount, /* minLargeRowCount= */ 2));
         assertThat(DataflowCompiler.compile(definition).getLast().index()).isEqualTo(StreamId.VIEW_STAGE);
     }
 

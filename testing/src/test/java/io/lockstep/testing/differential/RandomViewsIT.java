@@ -30,6 +30,10 @@ class RandomViewsIT {
     @CsvSource({"1, 1, 0", "2, 3, 100000", "3, 2, 200000"})
     void viewsEqualPostgres(int projectorPartitions, int viewPartitions, long seedOffset) throws Exception {
         try (TestCluster cluster = startCluster(projectorPartitions, viewPartitions)) {
+            if (projectorPartitions > 1) {
+                // Groups of three rows are then large, so that the small tables cross every threshold.
+                cluster.execute("ALTER SYSTEM SET fan_out_budget_rows = 768");
+            }
             runSeeds(
                     cluster,
                     FIRST_SEED + seedOffset,

@@ -48,6 +48,8 @@ record ShopRelation(String name, String keyColumn, Function<ShopModel, Stream<Li
     }
 
     String formatCreateIndex() {
-        return "CREATE INDEX %s_index ON %s (%s)".formatted(name, name, keyColumn);
+        // A joined sort key makes orders move between the two forms of a grouped index.
+        String sortKey = query != null && query.contains("c.checkout_count") ? ", price DESC" : "";
+        return "CREATE INDEX %s_index ON %s (%s%s)".formatted(name, name, keyColumn, sortKey);
     }
 }

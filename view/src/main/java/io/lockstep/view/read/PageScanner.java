@@ -49,6 +49,10 @@ final class PageScanner {
     private final RowEncoder rowEncoder;
     private final HeadReader headReader;
     private final @Nullable Page[] recentPages = new Page[RowBatch.CAPACITY];
+
+    /** Set while a page reads a range with large groups. */
+    private @Nullable GroupMerger merger;
+
     private int uncheckedPageCount;
     private boolean usesCachedValues;
     private long remainingOffset;
@@ -85,7 +89,7 @@ final class PageScanner {
     /** Appends the first rows of {@code request} at {@code cut} to {@code output}, or throws the error of one of them. */
     Page scan(ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
         int start = output.size();
-        int headRowCount = request.limit() > 0 ? headReader.tryRead(program, tables, request, cut, output) : 0;
+        int headRowCount = request.limit() > 0 ? tryReadHead(program, tables, request, cut, output) : 0;
         usesCachedValues = true;
         Page page = headRowCount == HeadReader.DECLINED
                 ? scanBlocks(program, tables, request, cut, output)
@@ -114,8 +118,17 @@ final class PageScanner {
         var request = new ReadRequest(0, key, KeyCodec.prefixEnd(key), format.isReverse(), 0, limit, cut, true);
         var output = new ByteWriter();
         return limit <= 0
-                || headReader.tryRead(program, tables, request, cut, output) == HeadReader.DECLINED
+                || tryReadHead(program, tables, request, cut, output) == HeadReader.DECLINED
                 || matchesBlocks(program, tables, request, cut, output, 0);
+    }
+
+    /** A head has only the flat rows of its key. */
+    private int tryReadHead(ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
+        boolean mayHaveGroups = tables.getLayout().grouping() != null
+                && (program.headProgram == null
+                        || GroupMerger.tryOpen(access, cursor, tables, request, cut) != null
+                        || access.hasMissed());
+        return mayHaveGroups ? HeadReader.DECLINED : headReader.tryRead(program, tables, request, cut, output);
     }
 
     /** Returns whether the result in {@code output} from {@code start} equals the rows of the blocks, as far as one page reaches. */
@@ -146,6 +159,7 @@ final class PageScanner {
                 ? Long.MAX_VALUE
                 : meter.getTotalUnits() + WorkMeter.BUDGET_UNITS;
         ReadRequest next = scanRows(program, tables, request, cut, output);
+        merger = null;
         return next == null ? getLastPage(cut, rowCount) : new Page(cut, rowCount, EMPTY, next);
     }
 
@@ -162,7 +176,13 @@ final class PageScanner {
 
     private @Nullable ReadRequest scanRows(
             ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
-        cursor.open(tables.getSpine(), request.from(), request.to(), request.isReverse(), cut);
+        merger = GroupMerger.tryOpen(access, cursor, tables, request, cut);
+        if (merger == null) {
+            byte[] from = tables.getLayout().grouping() == null
+                    ? request.from()
+                    : GroupMerger.findFlatLowerBound(request.from());
+            cursor.open(tables.getSpine(), from, request.to(), request.isReverse(), cut);
+        }
         while (true) {
             boolean hasMore = fillBatch(program);
             boolean isJoined = joiner.tryJoinLookups(program, tables, cut, usesCachedValues);
@@ -195,7 +215,9 @@ final class PageScanner {
                         tables,
                         request,
                         cut,
-                        Arrays.copyOfRange(access.getBytes(), cursor.getKeyStart(), cursor.getRowEnd()),
+                        merger != null
+                                ? batch.copyEntryKey(batch.size() - 1)
+                                : Arrays.copyOfRange(access.getBytes(), cursor.getKeyStart(), cursor.getRowEnd()),
                         false);
             }
         }
@@ -211,16 +233,25 @@ final class PageScanner {
     }
 
     private boolean hasReachedWorkLimit() {
-        return entryCount >= entryLimit || (access.getWorkBytes() > MAX_PAGE_WORK_BYTES && entryCount > 0);
+        return entryCount >= entryLimit || (hasCopiedEnough() && entryCount > 0);
+    }
+
+    private boolean hasCopiedEnough() {
+        return access.getWorkBytes() - (merger == null ? 0 : merger.getSeekWorkBytes()) > MAX_PAGE_WORK_BYTES;
     }
 
     /** Returns false if the range is exhausted. */
     private boolean fillBatch(ReadProgram program) {
-        cursor.releaseRows();
         batch.reset(program);
         long targetSize = program.filter != null
                 ? maxBatchSize
                 : Math.min(maxBatchSize, LongMath.saturatedAdd(remainingOffset, remainingLimit));
+        if (merger != null) {
+            boolean hasMore = batch.fillFrom(merger, Math.clamp(entryLimit - entryCount, 1, (int) targetSize));
+            entryCount += batch.size();
+            return hasMore;
+        }
+        cursor.releaseRows();
         while (batch.size() < targetSize && !batch.isOversized() && !hasReachedWorkLimit()) {
             if (!cursor.next()) {
                 return false;
@@ -262,7 +293,7 @@ final class PageScanner {
         long copy = Math.min(remainingOffset, weight);
         remainingOffset -= copy;
         for (; copy < weight && remainingLimit > 0; copy++) {
-            if (output.size() >= outputLimit || (access.getWorkBytes() > MAX_PAGE_WORK_BYTES && rowCount > 0)) {
+            if (output.size() >= outputLimit || (hasCopiedEnough() && rowCount > 0)) {
                 remainingOffset = copy;
                 return false;
             }

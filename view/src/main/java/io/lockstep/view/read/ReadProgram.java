@@ -1,6 +1,7 @@
 package io.lockstep.view.read;
 
 import com.google.common.collect.Streams;
+import io.lockstep.protocol.layout.Grouping;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
@@ -119,6 +120,9 @@ final class ReadProgram {
     /** The index keys, if the read belongs to an audit and so compares each stored key with its row; otherwise empty. */
     final List<SortKey> verifiedKeys;
 
+    /** By position, the {@link #verifiedKeys} that come from lookups. */
+    final Map<Integer, Computation> verifiedJoinedKeys = new HashMap<>();
+
     private final IndexLayout layout;
 
     ReadProgram(IndexLayout layout, ReadShape shape) {
@@ -136,12 +140,19 @@ final class ReadProgram {
         List<Expression> outputs = encoding instanceof RowEncoding.DataRows
                 ? results.stream().map(ReadProgram::removeDefault).toList()
                 : results;
-        Expression predicate = Expressions.substituteColumns(shape.filter(), layout.outputs());
+        Expression predicate =
+                combineFilters(layout.filter(), Expressions.substituteColumns(shape.filter(), layout.outputs()));
         filter = predicate.equals(Expressions.TRUE) ? null : compileComputation(predicate);
         BitSet neededColumns = Expressions.addReferencedColumns(Expressions.getReferencedColumns(predicate), outputs);
         isAudit = encoding instanceof RowEncoding.RowHashes || encoding instanceof RowEncoding.BucketRows;
         verifiedKeys = isAudit ? layout.keys() : List.of();
         verifiedKeys.forEach(key -> neededColumns.set(key.column()));
+        Grouping grouping = layout.grouping();
+        for (int i = 0; isAudit && grouping != null && i < grouping.joinedKeys().size(); i++) {
+            Expression key = grouping.joinedKeys().get(i);
+            verifiedJoinedKeys.put(grouping.prefixLength() + i, compileComputation(key));
+            neededColumns.or(Expressions.getReferencedColumns(key));
+        }
         stages = compileStages(listNeededLookups(neededColumns));
         fieldCountsBySource = new int[sourceCount];
         for (int column : neededColumns.stream().toArray()) {
@@ -176,6 +187,14 @@ final class ReadProgram {
                     .forEach(this::compileLookupEncoding);
         }
         headProgram = encoding instanceof RowEncoding.DataRows ? HeadProgram.tryCompile(this, layout) : null;
+    }
+
+    /** The read's filter must not be evaluated for a row that is not in the view, because it could fail. */
+    private static Expression combineFilters(Expression viewFilter, Expression readFilter) {
+        if (viewFilter.equals(Expressions.TRUE) || readFilter.equals(Expressions.TRUE)) {
+            return viewFilter.equals(Expressions.TRUE) ? readFilter : viewFilter;
+        }
+        return new Expression.Case(List.of(viewFilter), List.of(readFilter), Expressions.FALSE, SqlType.BOOLEAN);
     }
 
     /** Returns the sources with a field that is an operand, a join key, or an array, whose encoding is metered. */

@@ -5,7 +5,9 @@ import io.lockstep.storage.RowCodec;
 import io.lockstep.view.read.ReadProgram.Field;
 import io.lockstep.view.table.BlockAccess;
 import io.lockstep.view.table.RowCursor;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,7 @@ final class RowBatch {
     static final int CAPACITY = 32;
 
     /** A batch of very wide spine rows ends early. */
-    private static final int MAX_SPINE_BYTES = 256 << 10;
+    static final int MAX_SPINE_BYTES = 256 << 10;
 
     static final int[] ALL_ROWS = IntStream.range(0, CAPACITY).toArray();
 
@@ -99,10 +101,34 @@ final class RowBatch {
     }
 
     void add(RowCursor cursor, long weight) {
-        keyStarts[size] = cursor.getKeyStart();
-        keyEnds[size] = cursor.getRowStart();
-        rowOffsets[size] = cursor.getRowStart();
-        rowEnds[size] = cursor.getRowEnd();
+        add(cursor.getKeyStart(), cursor.getRowStart(), cursor.getRowEnd(), weight);
+    }
+
+    /** Adds up to {@code maxSize} rows of {@code merger} to the empty batch. Returns false if there are no more. */
+    boolean fillFrom(GroupMerger merger, long maxSize) {
+        List<GroupMerger.Entry> entries = new ArrayList<>(CAPACITY);
+        boolean hasMore = true;
+        for (long byteCount = 0; hasMore && entries.size() < maxSize && byteCount <= MAX_SPINE_BYTES; ) {
+            GroupMerger.Entry entry = merger.pollEntry();
+            hasMore = entry != null;
+            if (entry != null) {
+                entries.add(entry);
+                byteCount += entry.bytes().length;
+            }
+        }
+        access.setSize(0);
+        for (GroupMerger.Entry entry : entries) {
+            int start = access.appendBytes(entry.bytes());
+            add(start, start + entry.keyLength(), access.getSize(), entry.weight());
+        }
+        return hasMore;
+    }
+
+    private void add(int keyStart, int rowStart, int rowEnd, long weight) {
+        keyStarts[size] = keyStart;
+        keyEnds[size] = rowStart;
+        rowOffsets[size] = rowStart;
+        rowEnds[size] = rowEnd;
         weights[size++] = weight;
     }
 

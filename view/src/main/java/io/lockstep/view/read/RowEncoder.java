@@ -149,7 +149,14 @@ final class RowEncoder {
 
     private boolean hasCorrectIndexKey(ReadProgram program, int row) {
         scratch.reset();
-        for (SortKey key : program.verifiedKeys) {
+        for (int position = 0; position < program.verifiedKeys.size(); position++) {
+            SortKey key = program.verifiedKeys.get(position);
+            ReadProgram.Computation joinedKey = program.verifiedJoinedKeys.get(position);
+            if (joinedKey != null) {
+                KeyCodec.writeValue(
+                        scratch, evaluate(joinedKey, program.combinedWidth, row), key.descending(), key.nullsFirst());
+                continue;
+            }
             int offset = batch.getFieldOffset(new ReadProgram.Field(0, key.column()), row);
             KeyCodec.writeField(scratch, access.getBytes(), offset, key.descending(), key.nullsFirst());
         }

@@ -88,7 +88,7 @@ public record DataflowSpec(
     /** Turns a planner defect into a failed statement; once committed, the dataflow would stop all its nodes. */
     void checkPlannable(int viewPartitions) {
         try {
-            var _ = IndexLayout.plan(plan, keys, needsFlatLayout(), viewPartitions);
+            var _ = chooseLayout(viewPartitions, /* fanOutBudgetRows= */ 0);
         } catch (RuntimeException e) {
             throw e instanceof SqlException refusal
                     ? refusal
@@ -107,9 +107,8 @@ public record DataflowSpec(
 
     DataflowDefinition createDefinition(
             long dataflowId, Cut startCut, int projectorPartitions, int viewPartitions, int fanOutBudgetRows) {
-        boolean defersFanOuts = indexId != DataflowDefinition.CHANGE_FEED_INDEX_ID
-                && IndexLayout.plan(plan, keys, needsFlatLayout(), viewPartitions)
-                        .hasFlatJoin();
+        IndexLayout layout = chooseLayout(viewPartitions, fanOutBudgetRows);
+        boolean defersFanOuts = indexId != DataflowDefinition.CHANGE_FEED_INDEX_ID && layout.hasFlatJoin();
         return new DataflowDefinition(
                 dataflowId,
                 relationId,
@@ -123,7 +122,17 @@ public record DataflowSpec(
                 viewPartitions,
                 DataflowDefinition.COMPILER_VERSION,
                 defersFanOuts ? fanOutBudgetRows : 0,
-                /* restoreTarget= */ null);
+                /* restoreTarget= */ null,
+                layout);
+    }
+
+    private IndexLayout chooseLayout(int viewPartitions, int fanOutBudgetRows) {
+        return IndexLayout.choose(
+                plan,
+                keys,
+                needsFlatLayout(),
+                viewPartitions,
+                DataflowDefinition.computeMinLargeRowCount(fanOutBudgetRows));
     }
 
     private boolean needsFlatLayout() {
