@@ -178,6 +178,14 @@ public final class SimulatedViews {
         return new Result(cut, null);
     }
 
+    /** Starts a read without simulating; see {@link #createCallback}. */
+    void startRead(int nodeId, ReadRequest request, Consumer<Object> onResult) {
+        simulation.node(nodeId).process().loop(0).execute(() -> requireNonNull(clients.get(nodeId))
+                .prepare(EncodedShape.of(ViewModel.SHAPE))
+                .read(request, SECONDS.toNanos(5))
+                .addCallback(createCallback(onResult)));
+    }
+
     private Object readPage(int nodeId, ReadRequest request, ByteWriter rows) {
         return call(nodeId, (client, onResult) -> {
             PreparedRead read = client.prepare(EncodedShape.of(ViewModel.SHAPE));

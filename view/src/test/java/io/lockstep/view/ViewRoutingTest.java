@@ -1,5 +1,13 @@
 package io.lockstep.view;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.HashMultiset;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.protocol.view.ViewMessage;
+import java.util.Set;
+import java.util.HashSet;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static io.lockstep.view.SimulatedViews.GATEWAY_NODE_ID;
 import static io.lockstep.view.SimulatedViews.PROJECTOR_NODE_ID;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -171,6 +179,58 @@ class ViewRoutingTest {
                     .isNull();
         }
         assertThat(Duration.ofNanos(simulation.nowNanos() - startNanos)).isLessThan(Duration.ofMillis(50));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void avoidsASlowReplicaAndReturnsToIt(int slowNodeId) {
+        Multiset<Integer> requestNodeIds = HashMultiset.create();
+        AtomicInteger delayedNodeId = new AtomicInteger(slowNodeId);
+        simulation.network().setInterceptor((sender, destination, message) -> {
+            if (message instanceof RpcEndpoint.Request(long _, ViewMessage.Read _)) {
+                requestNodeIds.add(destination.nodeId());
+            }
+            if (sender.nodeId() != delayedNodeId.get() || destination.nodeId() != GATEWAY_NODE_ID) {
+                return message;
+            }
+            simulation.schedule(
+                    MILLISECONDS.toNanos(2), () -> simulation.network().deliver(sender, destination, message));
+            return null;
+        });
+
+        readDistinctPages(1000, Duration.ofMillis(1));
+        assertThat(requestNodeIds.count(slowNodeId)).isLessThan(50);
+
+        delayedNodeId.set(1 - slowNodeId);
+        requestNodeIds.clear();
+        readDistinctPages(1000, Duration.ofMillis(1));
+        assertThat(requestNodeIds.count(slowNodeId)).isGreaterThan(700);
+    }
+
+    @Test
+    void frequentReadsOverASlowNetworkShareBatches() {
+        simulation.network().setConditions(new NetworkConditions(Duration.ofMillis(2), 0, 0, 0, Duration.ZERO));
+        Set<Long> batchNanos = new HashSet<>();
+        simulation.network().setInterceptor((_, _, message) -> {
+            if (message instanceof RpcEndpoint.Request(long _, ViewMessage.Read _)) {
+                batchNanos.add(simulation.nowNanos());
+            }
+            return message;
+        });
+
+        readDistinctPages(1000, Duration.ofNanos(100_000));
+
+        assertThat(batchNanos).hasSizeLessThan(300);
+    }
+
+    private void readDistinctPages(int count, Duration interval) {
+        List<Object> outcomes = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            var request = new ReadRequest(0, new byte[0], null, false, index, 1, 0, false);
+            simulation.schedule(index * interval.toNanos(), () -> views.startRead(GATEWAY_NODE_ID, request, outcomes::add));
+        }
+        simulation.runUntil(() -> outcomes.size() == count, SimulatedViews.TIMEOUT);
+        assertThat(outcomes).hasOnlyElementsOfType(Page.class);
     }
 
     @Test

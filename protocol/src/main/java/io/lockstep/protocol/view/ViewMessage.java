@@ -17,7 +17,7 @@ public sealed interface ViewMessage extends Message {
      */
     record Read(byte[] shape, ReadRequest request, long maxWaitNanos, boolean acceptsLag) implements ViewMessage {}
 
-    record Rows(Page page) implements ViewMessage {}
+    record Rows(Page page, boolean hasWaitedForCut) implements ViewMessage {}
 
     /** An error that every replica would report. */
     record Failed(SqlError error) implements ViewMessage {}

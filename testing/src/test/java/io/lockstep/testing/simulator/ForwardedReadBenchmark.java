@@ -1,5 +1,9 @@
 package io.lockstep.testing.simulator;
 
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.atomic.LongAdder;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.protocol.view.ViewMessage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.cluster.ClusterSettings;
@@ -18,6 +22,33 @@ class ForwardedReadBenchmark extends ScriptedSimulationBase {
     private static final int MAX_VIEW_DELAY_MILLIS = 30;
     private static final int COMMON_VIEW_DELAY_MILLIS = 70;
 
+    /** Two quiet gateways with 40 connections each read from servers that stall. */
+    @Test
+    void printLatenciesThroughGateways() {
+        startCluster(
+                NODE_COUNT + 2,
+                new ClusterSettings(16, 3, 8, 3, 8, 2, 300),
+                nodeId -> nodeId < NODE_COUNT ? List.of(Role.values()) : List.of(Role.GATEWAY));
+        PageTraffic.createSchema(cluster);
+        NoisyMachines.addNetworkDelay(simulation);
+        List<Integer> serverIds = cluster.nodeIds().subList(0, NODE_COUNT);
+        NoisyMachines.startStalls(simulation, serverIds);
+        PageTraffic traffic = new PageTraffic(cluster);
+        serverIds.forEach(traffic::startWriter);
+        for (int connection = 0; connection < 80; connection++) {
+            traffic.startReader(NODE_COUNT + connection % 2, /* forgetsToken= */ false);
+        }
+        LongAdder requestCount = new LongAdder();
+        simulation.network().setInterceptor((_, _, message) -> {
+            requestCount.add(message instanceof RpcEndpoint.Request(long _, ViewMessage.Read _) ? 1 : 0);
+            return message;
+        });
+
+        simulation.runFor(Duration.ofSeconds(5));
+
+        System.out.printf("through gateways: session %s; %s requests%n", traffic.reads, requestCount);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"quiet", "stalls", "uneven lag", "stalls, uneven lag", "stalls, uneven lag, high"})
     void printLatencies(String noise) {
@@ -25,7 +56,7 @@ class ForwardedReadBenchmark extends ScriptedSimulationBase {
         PageTraffic.createSchema(cluster);
         NoisyMachines.addNetworkDelay(simulation);
         if (noise.contains("stalls")) {
-            NoisyMachines.startStalls(cluster);
+            NoisyMachines.startStalls(simulation, cluster.nodeIds());
         }
         if (noise.contains("uneven lag")) {
             long[] delays = simulation

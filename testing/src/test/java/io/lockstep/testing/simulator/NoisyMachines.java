@@ -1,5 +1,6 @@
 package io.lockstep.testing.simulator;
 
+import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.Service;
@@ -24,11 +25,11 @@ final class NoisyMachines {
         simulation.network().setConditions(new NetworkConditions(Duration.ofMillis(2), 0, 0, 0, Duration.ZERO));
     }
 
-    /** Pauses each node for 10% of the time, and every sixth for 45%. */
-    static void startStalls(SimulatedCluster cluster) {
-        for (int nodeId : cluster.nodeIds()) {
+    /** Pauses each of {@code nodeIds} for 10% of the time, and every sixth for 45%. */
+    static void startStalls(Simulation simulation, List<Integer> nodeIds) {
+        for (int nodeId : nodeIds) {
             boolean isSlow = nodeId % NODES_PER_SLOW_NODE == NODES_PER_SLOW_NODE - 1;
-            scheduleStall(cluster.simulation(), nodeId, isSlow ? SLOW_STALL_SHARE : TYPICAL_STALL_SHARE);
+            scheduleStall(simulation, nodeId, isSlow ? SLOW_STALL_SHARE : TYPICAL_STALL_SHARE);
         }
     }
 

@@ -56,6 +56,18 @@ class StableCutSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void laggingNodeDoesNotDelayVisibilityOnTheOthers() {
+        NoisyMachines.delayViews(simulation, nodeId -> nodeId == 5 ? MILLISECONDS.toNanos(2000) : 0);
+        traffic.startWriter(0);
+        runForSeconds(3);
+        traffic.startProbes(List.of(0, 1, 2, 3, 4));
+
+        runForSeconds(3);
+
+        assertThat(traffic.visibility.getPercentile(99)).as("visibility").isLessThan(VISIBILITY_LIMIT_MILLIS);
+    }
+
+    @Test
     void lastWriteOfAnIdleClusterBecomesVisible() {
         cluster.executeSql(0, "CREATE TABLE unchanged (id bigint PRIMARY KEY)");
         cluster.executeSql(0, "CREATE MATERIALIZED VIEW idle_view AS TABLE unchanged");

@@ -38,7 +38,12 @@ final class ReadServer {
             ViewMessage.Read read,
             boolean isForwarded,
             long startNanos,
-            Consumer<Message> responder) {}
+            boolean hasWaitedForCut,
+            Consumer<Message> responder) {
+        PendingRead afterWait() {
+            return new PendingRead(shape, read, isForwarded, startNanos, true, responder);
+        }
+    }
 
     private final EventLoop loop;
     private final ReadService service;
@@ -71,13 +76,22 @@ final class ReadServer {
         ShapeReader shape = read.shape().length <= EncodedShape.MAX_SMALL_BYTES
                 ? shapes.computeIfAbsent(key, this::decodeShape)
                 : shapes.get(key);
-        if (shape != null) {
-            execute(new PendingRead(shape, read, isForwarded, loop.nowNanos(), responder));
+        if (shape != null && isForwarded && prefersSibling(read, shape)) {
+            responder.accept(new ViewMessage.Declined(Reason.LAGGING));
+        } else if (shape != null) {
+            execute(new PendingRead(shape, read, isForwarded, loop.nowNanos(), false, responder));
         } else if (largeReadCount >= MAX_LARGE_READS) {
             responder.accept(new ViewMessage.Declined(Reason.OVERLOADED));
         } else {
             compileOffLoop(key, read, isForwarded, responder);
         }
+    }
+
+    /** A sibling costs a forwarded read no more than this replica, so it tolerates less lag than a local read. */
+    private static boolean prefersSibling(ViewMessage.Read read, ShapeReader shape) {
+        return !read.acceptsLag()
+                && !read.request().isExactCut()
+                && shape.isLagging(read.request().partition());
     }
 
     private ShapeReader decodeShape(ByteKey key) {
@@ -109,7 +123,7 @@ final class ReadServer {
                 responder.accept(new ViewMessage.Declined(Reason.UNAVAILABLE));
             } else {
                 shapes.put(key, shape.get());
-                execute(new PendingRead(shape.get(), read, isForwarded, loop.nowNanos(), responder));
+                execute(new PendingRead(shape.get(), read, isForwarded, loop.nowNanos(), false, responder));
             }
             pin.cancel();
         });
@@ -153,7 +167,9 @@ final class ReadServer {
         output.resetAndTrim(MAX_IDLE_OUTPUT_BYTES);
         Message response = createResponse(
                 () -> pending.shape().tryRead(readable, pending.read().request(), output), output);
-        if (response != null) {
+        if (pending.hasWaitedForCut() && response instanceof ViewMessage.Rows rows) {
+            pending.responder().accept(new ViewMessage.Rows(rows.page(), /* hasWaitedForCut= */ true));
+        } else if (response != null) {
             pending.responder().accept(response);
         } else if (reader.getRequiredMemoryBytes() > 0 || reader.isTooCostly()) {
             startLargeRead(pending, readable);
@@ -199,7 +215,7 @@ final class ReadServer {
             Page page = read.get();
             return page == null
                     ? null
-                    : new ViewMessage.Rows(new Page(page.cut(), page.rowCount(), rows.toByteArray(), page.next()));
+                    : new ViewMessage.Rows(new Page(page.cut(), page.rowCount(), rows.toByteArray(), page.next()), /* hasWaitedForCut= */ false);
         } catch (SqlException rowError) {
             return new ViewMessage.Failed(rowError.error());
         }
@@ -216,7 +232,7 @@ final class ReadServer {
         if (release == null) {
             pending.responder().accept(new ViewMessage.Declined(Reason.OVERLOADED));
         } else {
-            release.addCallback((_, _) -> execute(pending));
+            release.addCallback((_, _) -> execute(pending.afterWait()));
         }
     }
 

@@ -105,6 +105,15 @@ final class ShapeReader implements LocalViews.LocalRead {
         return waiters.awaitCut(behind.tables, behind.cut, Math.min(timeoutNanos, MICROSECONDS.toNanos(waitMicros)));
     }
 
+    /** Returns whether the replica of {@code partition} is so far behind that a read should prefer a sibling. */
+    boolean isLagging(int partition) {
+        refreshDataflow();
+        IndexTables tables = dataflow == null ? null : findTables(partition);
+        return tables != null
+                && tables.getAvailability() == Availability.CURRENT
+                && service.cluster.computeLagMicros(tables.getPublishedCut()) > MAX_AWAITED_LAG_MICROS;
+    }
+
     Resolution resolve(ReadRequest request, boolean spansNodes, boolean acceptsLag) {
         // The metadata is known to describe only the cuts up to one that was read before it.
         long knownCut = service.cluster.latestCut().number();

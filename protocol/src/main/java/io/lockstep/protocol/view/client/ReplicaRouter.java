@@ -1,5 +1,8 @@
 package io.lockstep.protocol.view.client;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -19,18 +22,21 @@ import org.jspecify.annotations.Nullable;
 
 /** What the reads of one event loop have learned about the health and speed of view nodes. */
 final class ReplicaRouter {
-    private static final long PENALTY_NANOS = SECONDS.toNanos(1);
-    private static final long UNAVAILABLE_NANOS = SECONDS.toNanos(10);
+    private static final long LAG_ACCEPTANCE_NANOS = SECONDS.toNanos(1);
 
     /** Lag is usually common to all replicas, so a search of all would add to an overload and find nothing. */
     private static final int MAX_REMOTE_CANDIDATES = 3;
 
-    private static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(5);
+    private static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(3);
     private static final long MAX_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(200);
     /** A local replica that cannot answer at once usually waits for a cut that no other replica has either. */
     private static final long LOCAL_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(150);
 
-    private static final int HEDGE_LATENCY_FACTOR = 4;
+    private static final int HEDGE_LATENCY_FACTOR = 3;
+
+    /** A loop keeps to its replica while that takes at most twice as long as the fastest, and this much more. */
+    private static final long LATENCY_TOLERANCE_NANOS = MICROSECONDS.toNanos(500);
+
     private static final int LATENCY_SMOOTHING = 64;
 
     /** Slow answers to fewer reads come from a pause, cold code or distance, and not from this loop's own load. */
@@ -43,8 +49,7 @@ final class ReplicaRouter {
     final EventLoop loop;
     final TimeoutQueue timeouts;
     private final int localNodeId;
-    private final Map<Integer, Long> nodePenaltyDeadlines = new HashMap<>();
-    private final Map<Integer, Long> nodeUnavailableDeadlines = new HashMap<>();
+    private final Int2ObjectMap<ReplicaLink> linksByNodeId = new Int2ObjectOpenHashMap<>();
     private final Map<Long, Long> lagAcceptanceDeadlines = new HashMap<>();
     private long averageLatencyNanos;
     private int forwardedReadCount;
@@ -57,46 +62,58 @@ final class ReplicaRouter {
         localNodeId = rpc.endpoint().address().nodeId();
     }
 
-    /** Returns the best candidate among {@code nodeIds} that is not excluded: this node, or else a healthy one. */
+    /** Returns the best candidate among {@code nodeIds} that is not excluded: this node, or else a healthy and fast one. */
     @Nullable
-    Integer chooseNode(List<Integer> nodeIds, IntPredicate isExcluded) {
-        Integer best = null;
-        for (Integer nodeId : listCandidates(nodeIds)) {
-            if (!isExcluded.test(nodeId) && (best == null || getRank(nodeId) < getRank(best))) {
-                best = nodeId;
+    ReplicaLink chooseLink(List<Integer> nodeIds, IntPredicate isExcluded, long nowNanos) {
+        ReplicaLink best = null;
+        int bestRank = Integer.MAX_VALUE;
+        for (ReplicaLink link : listCandidates(nodeIds, nowNanos)) {
+            int rank = isExcluded.test(link.nodeId) ? Integer.MAX_VALUE : getRank(link, nowNanos);
+            if (rank < bestRank || (best != null && rank == bestRank && isMuchFaster(link, best, nowNanos))) {
+                best = link;
+                bestRank = rank;
             }
         }
         return best;
+    }
+
+    private static boolean isMuchFaster(ReplicaLink link, ReplicaLink other, long nowNanos) {
+        return 2 * link.estimateLatencyNanos(nowNanos) + LATENCY_TOLERANCE_NANOS < other.estimateLatencyNanos(nowNanos);
     }
 
     /**
      * Returns the replicas among {@code nodeIds} that this loop reads. They are always the same few, because every
      * further peer costs it a TLS handshake and separate packets.
      */
-    List<Integer> listCandidates(List<Integer> nodeIds) {
-        List<Integer> candidates = new ArrayList<>();
+    List<ReplicaLink> listCandidates(List<Integer> nodeIds, long nowNanos) {
+        List<ReplicaLink> candidates = new ArrayList<>(MAX_REMOTE_CANDIDATES + 1);
         int start = localNodeId + rpc.endpoint().address().lane();
         int usableCount = 0;
         for (int i = 0; i < nodeIds.size(); i++) {
-            Integer nodeId = nodeIds.get(Math.floorMod(start + i, nodeIds.size()));
-            if (nodeId == localNodeId) {
-                candidates.add(nodeId);
-            } else if (usableCount < MAX_REMOTE_CANDIDATES) {
-                candidates.add(nodeId);
-                usableCount += isUsable(nodeId) ? 1 : 0;
+            int nodeId = nodeIds.get(Math.floorMod(start + i, nodeIds.size()));
+            if (nodeId == localNodeId || usableCount < MAX_REMOTE_CANDIDATES) {
+                ReplicaLink link = getLink(nodeId);
+                candidates.add(link);
+                boolean isUsable = cluster.metadata().isResponsive(nodeId) && !link.isUnavailable(nowNanos);
+                usableCount += isUsable && !link.isLocal() ? 1 : 0;
             }
         }
         return candidates;
     }
 
-    private boolean isUsable(int nodeId) {
-        return cluster.metadata().isResponsive(nodeId) && !isInFuture(nodeUnavailableDeadlines.get(nodeId));
+    private ReplicaLink getLink(int nodeId) {
+        ReplicaLink link = linksByNodeId.get(nodeId);
+        if (link == null) {
+            link = new ReplicaLink(rpc, nodeId);
+            linksByNodeId.put(nodeId, link);
+        }
+        return link;
     }
 
     /** The delay grows with {@code pendingCallCount}, so that a late cut does not draw requests to every replica. */
-    long getHedgeDelayNanos(int nodeId, int pendingCallCount) {
+    long getHedgeDelayNanos(ReplicaLink link, int pendingCallCount) {
         long baseNanos = Math.max(HEDGE_LATENCY_FACTOR * averageLatencyNanos, MIN_HEDGE_DELAY_NANOS);
-        return nodeId == localNodeId
+        return link.isLocal()
                 ? LOCAL_HEDGE_DELAY_NANOS
                 : Math.min(baseNanos * pendingCallCount * pendingCallCount, MAX_HEDGE_DELAY_NANOS);
     }
@@ -128,34 +145,25 @@ final class ReplicaRouter {
         return !dataflow.viewNodeIds().get(request.partition()).contains(localNodeId);
     }
 
-    void penalize(int nodeId) {
-        nodePenaltyDeadlines.put(nodeId, loop.nowNanos() + PENALTY_NANOS);
-    }
-
-    /** Makes one more replica a candidate, because {@code nodeId} is unreachable or has no data. */
-    void recordUnavailable(int nodeId) {
-        nodeUnavailableDeadlines.put(nodeId, loop.nowNanos() + UNAVAILABLE_NANOS);
-    }
-
     /** Records that no replica of a dataflow is up to date, so that reads stop searching for one for a while. */
     void acceptLag(long dataflowId) {
         lagAcceptanceDeadlines.values().removeIf(deadline -> !isInFuture(deadline));
-        lagAcceptanceDeadlines.putIfAbsent(dataflowId, loop.nowNanos() + PENALTY_NANOS);
+        lagAcceptanceDeadlines.putIfAbsent(dataflowId, loop.nowNanos() + LAG_ACCEPTANCE_NANOS);
     }
 
     boolean acceptsLag(long dataflowId) {
-        return isInFuture(lagAcceptanceDeadlines.get(dataflowId));
+        return !lagAcceptanceDeadlines.isEmpty() && isInFuture(lagAcceptanceDeadlines.get(dataflowId));
     }
 
-    private int getRank(int nodeId) {
-        if (nodeId == localNodeId) {
+    private int getRank(ReplicaLink link, long nowNanos) {
+        if (link.isLocal()) {
             return 0;
         }
-        ClusterNode node = cluster.metadata().nodes().get(nodeId);
+        ClusterNode node = cluster.metadata().nodes().get(link.nodeId);
         if (node == null || !node.isLive()) {
             return 3;
         }
-        return !node.isResponsive() || isInFuture(nodePenaltyDeadlines.get(nodeId)) ? 2 : 1;
+        return !node.isResponsive() || link.isPenalized(nowNanos) ? 2 : 1;
     }
 
     private boolean isInFuture(@Nullable Long deadlineNanos) {

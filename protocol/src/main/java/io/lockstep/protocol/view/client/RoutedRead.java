@@ -27,11 +27,10 @@ import org.jspecify.annotations.Nullable;
  * One asynchronous read. It asks the replicas in rounds, moving to the next one when a replica declines or is slow, and
  * takes the first answer.
  */
-final class RoutedRead extends TimeoutQueue.Entry implements Cancellable {
+final class RoutedRead extends TimeoutQueue.Entry implements Cancellable, ReplicaLink.Caller {
     /** Bounds the delay that a lost message causes. */
     private static final long MAX_REPLICA_WAIT_NANOS = MILLISECONDS.toNanos(500);
 
-    private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
     private static final long ROUND_DELAY_NANOS = MILLISECONDS.toNanos(20);
     /** The timeout limits the wait for a cut. The network and the disk get this much longer. */
     private static final long GRACE_NANOS = SECONDS.toNanos(1);
@@ -137,28 +136,18 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable {
     }
 
     private boolean trySend(Dataflow dataflow) {
-        Integer nodeId = router.chooseNode(
+        long nowNanos = router.loop.nowNanos();
+        ReplicaLink link = router.chooseLink(
                 dataflow.viewNodeIds().get(query.request().partition()),
-                id -> callsByNodeId.containsKey(id) || roundReasons.containsKey(id));
-        if (nodeId == null) {
+                id -> callsByNodeId.containsKey(id) || roundReasons.containsKey(id),
+                nowNanos);
+        if (link == null) {
             return false;
         }
-        var read = new ViewMessage.Read(
-                query.shape(), query.request(), Math.clamp(getRemainingNanos(), 0, MAX_REPLICA_WAIT_NANOS), acceptsLag);
-        Address own = router.rpc.endpoint().address();
-        // Gateways with few loops still spread over all the loops of a larger replica.
-        int lane =
-                nodeId == own.nodeId() ? own.lane() : Math.floorMod(own.lane() + own.nodeId(), NodeRuntime.LANE_COUNT);
-        callsByNodeId.put(
-                nodeId.intValue(),
-                router.rpc.call(
-                        Service.VIEW_READ.addressOn(nodeId, lane),
-                        read,
-                        CALL_TIMEOUT_NANOS,
-                        response -> onResponse(nodeId, response),
-                        () -> onDeclined(nodeId, Reason.UNAVAILABLE),
-                        () -> workingNodeId = nodeId));
-        router.timeouts.add(this, router.getHedgeDelayNanos(nodeId, callsByNodeId.size()));
+        long waitNanos = Math.clamp(timeoutNanos - (nowNanos - startNanos), 0, MAX_REPLICA_WAIT_NANOS);
+        var read = new ViewMessage.Read(query.shape(), query.request(), waitNanos, acceptsLag);
+        callsByNodeId.put(link.nodeId, link.call(read, this));
+        router.timeouts.add(this, router.getHedgeDelayNanos(link, callsByNodeId.size()));
         return true;
     }
 
@@ -180,10 +169,15 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable {
         }
     }
 
-    private void onResponse(int nodeId, Message response) {
+    @Override
+    public void onKeepAlive(int nodeId) {
+        workingNodeId = nodeId;
+    }
+
+    @Override
+    public void onResponse(int nodeId, Message response) {
         switch (response) {
-            case ViewMessage.Rows(Page page) -> {
-                penalizeNodesAskedBefore(nodeId);
+            case ViewMessage.Rows(Page page, boolean _) -> {
                 router.recordLatency(router.loop.nowNanos() - startNanos);
                 cancel();
                 result.complete(page);
@@ -196,23 +190,10 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable {
         }
     }
 
-    private void penalizeNodesAskedBefore(int answeringNodeId) {
-        for (int nodeId : callsByNodeId.keySet()) {
-            if (nodeId == answeringNodeId) {
-                return;
-            }
-            router.penalize(nodeId);
-        }
-    }
-
     private void onDeclined(int nodeId, Reason reason) {
         callsByNodeId.remove(nodeId);
         roundReasons.put(nodeId, reason);
         hasBehindReplica |= reason == Reason.BEHIND;
-        router.penalize(nodeId);
-        if (reason == Reason.UNAVAILABLE) {
-            router.recordUnavailable(nodeId);
-        }
         advance();
     }
 
