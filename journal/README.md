@@ -64,6 +64,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [View layout](design/view-layout.md): its block format is **superseded** by [editing in place](design/view-in-place.md)
 - [View reads and writes in memory](design/view-hot-paths.md): its block format is **superseded** by [editing in place](design/view-in-place.md)
 - [Editing view blocks in place, and encoded heads](design/view-in-place.md)
+- [Forwarded reads](design/forwarded-reads.md)
 - [The stable cut](design/stable-cut.md)
 - [Fully replicated against partitioned views](design/view-partitions.md)
 - [Memory bounds of view replicas and audits](design/view-memory-bounds.md)
@@ -79,6 +80,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Stored definitions across releases](design/stored-definitions.md)
 - [Bind, Execute and the wait of a token read](design/client-frontend.md)
 - [Every client interface against PostgreSQL, and the price of admission](design/client-interfaces.md)
+- [A gateway beside the application](design/sidecar-gateways.md)
 - [How a client chooses a replica](design/replica-choice.md)
 - [An overload of forwarded reads](design/forwarding-overload.md)
 - [Scheduling clients, and refusing the excess](design/overload.md)

@@ -15,10 +15,11 @@ time and every sixth for 45%. *Uneven lag* delays each node's views by a constan
 | Stalls | 3.6 / 19 | 3.3 / 17 | 2.3 / 22 |
 | Uneven lag | 3.9 / 18 | 2.2 / 4 | 9.2 / 27 |
 | Both | 4.8 / 24 | 3.3 / 18 | 8.9 / 35 |
+| Both, and 70 ms more on nodes without a projector | 13.3 / 85 | 3.4 / 20 | 49.0 / 97 |
 
 So the suspicion is right, and the JDBC driver's shared token suffers most: it follows the fastest replica of the cluster, and its local reads do not
-hedge. But the token adds only 1.5 ms to a forwarded read here, because a hedged request finds a faster replica. Simulated work takes no time, so
-hedging is free, and the rest of the 25 ms must be queueing.
+hedge. But the token adds only 1.5 ms to a forwarded read at the real cluster's spread, and 10 ms at three times that, because a hedged request finds a
+faster replica. Simulated work takes no time, so hedging is free here. The rest of the 25 ms is probably queueing on slow machines; no run has confirmed that.
 
 ## Options
 
@@ -45,3 +46,32 @@ Only sessions that span nodes use it. The caches of encoded rows hold a key's ne
 and a connection that stays on one node's partitions would pay that for nothing.
 
 The common cut of one node used to wait for a lagging view for 100 to 200 ms, which alone exceeds the visibility limit. It now waits for 50 ms.
+
+## Result
+
+| After; mean / p99 in ms | Session | Routed, with a shared token | Visibility, p50 / p99 |
+| --- | --- | --- | --- |
+| Quiet | 2.2 / 4 | 0.2 / 0 | 55 / 64 |
+| Stalls | 3.3 / 18 | 0.9 / 14 | 56 / 82 |
+| Uneven lag | 2.2 / 4 | 0.2 / 0 | 54 / 64 |
+| Both | 3.3 / 18 | 1.0 / 14 | 56 / 83 |
+| Both, and 70 ms more on nodes without a projector | 7.1 / 46 | 24.3 / 60 | 142 / 181, from 102 / 135 |
+
+The token now costs nothing unless the nodes differ by more than 50 ms. Token reads did not change.
+
+On real processes, twelve nodes of two cores shared a 32-core machine, with four partitions and 40,000 customers. Each step measured 8 s, and the commits
+alternated three times. The first run of the old commit timed out, and the first of the new one began, while the host withheld half of the CPU time.
+
+| Order history, p50 / p99 in ms | Before | After |
+| --- | --- | --- |
+| Routed, 281,000 reads/s | 1.1 / 3; 1.2 / 4, on 14.5 and 15.0 cores | 1.2 / 4; 1.2 / 4; 1.2 / 3, on 15.1, 14.7 and 14.4 cores |
+| Unpipelined to any node, 140,000 reads/s | 1.9 / 67; 1.6 / 44 | 10.3 / 295; 1.4 / 36; 1.3 / 12 |
+| The same with stalls | 1.6 / 34; 1.8 / 38 | 2.0 / 57; 1.2 / 23; 1.3 / 22 |
+| Routed with `--shared-token` and stalls, 197,000 reads/s | 22 / 93; 34 / 209 | 30 / 234; 22 / 118; 21 / 76 |
+
+The last row did not clearly improve. That token also holds the writes of all its connections, several thousand a second, so nearly every read waits
+for one of them to become visible. No choice of cut helps there: a busy application needs a token per user.
+
+## Not done
+
+A query of several views and a read-only transaction still take the newest cut, because a gateway without replicas has no stable cut of its own.

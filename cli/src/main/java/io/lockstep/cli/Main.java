@@ -6,6 +6,7 @@ import io.lockstep.cli.backup.RestoreCommand;
 import io.lockstep.cli.cluster.ClusterCommand;
 import io.lockstep.cli.csv.ImportCommand;
 import io.lockstep.cli.demo.DemoCommand;
+import io.lockstep.cli.node.GatewayCommand;
 import io.lockstep.cli.node.NodeCommand;
 import io.lockstep.sql.SqlException;
 import java.io.IOException;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            GatewayCommand.class,
             VerifyCommand.class,
             BenchCommand.class,
             ImportCommand.class,

@@ -31,8 +31,9 @@ final class ClusterCreator {
     }
 
     void onJoin(FeedMessage.Join join) {
-        // A node with another cluster's data does not count; it is refused once this cluster exists.
-        if (proposed || join.clusterId() != 0) {
+        // A node with another cluster's data does not count; it is refused once this cluster exists. Nor does a
+        // sidecar.
+        if (proposed || join.clusterId() != 0 || join.descriptor().isSidecar()) {
             return;
         }
         NodeDescriptor descriptor = join.descriptor();

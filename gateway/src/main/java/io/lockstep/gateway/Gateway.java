@@ -89,7 +89,7 @@ public final class Gateway {
                 tuning,
                 runtime.loop(0).wallClockMicros());
         this.backends = new LaneBackend[runtime.loopCount()];
-        this.clients = new ClientRegistry(runtime.nodeId());
+        this.clients = new ClientRegistry(cluster, runtime.nodeId());
         ActivityService.start(runtime, clients, index -> backends[index]);
         var _ = runtime.metrics().gauge("lockstep.gateway.connections", clients, ClientRegistry::size);
     }

@@ -106,7 +106,9 @@ public final class Node {
         return controller != null
                 && !controller.isCaughtUp()
                 && controller.clusterView().metadata().nodes().values().stream()
-                        .anyMatch(node -> node.hasRole(Role.GATEWAY) && node.isUp());
+                        .anyMatch(node -> node.hasRole(Role.GATEWAY)
+                                && node.isUp()
+                                && !node.descriptor().isSidecar());
     }
 
     private void startRoles(ControllerHost joined) {

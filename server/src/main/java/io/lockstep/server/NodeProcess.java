@@ -1,6 +1,7 @@
 package io.lockstep.server;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.Role;
@@ -87,7 +88,7 @@ public final class NodeProcess {
                     config.clientTls() == null ? null : config.clientTls().http(),
                     node::isCaughtUp,
                     metrics);
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> awaitShutdown(node), "shutdown"));
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(node, config), "shutdown"));
             LOG.info("Node {} is joining the cluster through {}", runtime.nodeId(), config.seeds());
             runtime.listenForClients(
                     config.listen().sql(),
@@ -97,9 +98,22 @@ public final class NodeProcess {
             LOG.info(
                     "Node {} accepts SQL connections on {}",
                     runtime.nodeId(),
-                    config.node().descriptor().sqlAddress());
+                    config.node().descriptor().isSidecar()
+                            ? config.listen().sql()
+                            : config.node().descriptor().sqlAddress());
             ThreadScheduling.configureThreads(config.loopCpus());
             Thread.currentThread().join();
+        }
+    }
+
+    private static void shutDown(Node node, ProcessConfig config) {
+        awaitShutdown(node);
+        if (config.node().descriptor().isSidecar()) {
+            try {
+                MoreFiles.deleteRecursively(config.dataDirectory());
+            } catch (IOException e) {
+                LOG.warn("Cannot delete the temporary directory {}: {}", config.dataDirectory(), e.toString());
+            }
         }
     }
 

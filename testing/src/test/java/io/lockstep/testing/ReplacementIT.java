@@ -1,16 +1,13 @@
 package io.lockstep.testing;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static io.lockstep.testing.Polling.waitUntil;
 
-import com.google.common.base.Stopwatch;
 import io.lockstep.testing.process.TestCluster;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.ResultSet;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 
 /** An empty node takes over an id at a new address, while the peers still have connections to the old one. */
@@ -52,14 +49,6 @@ class ReplacementIT {
                         .createStatement()
                         .executeQuery("SELECT 1 FROM lockstep.nodes WHERE node_id = 2 AND " + condition)) {
             return rows.next();
-        }
-    }
-
-    private static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
-        Stopwatch stopwatch = Stopwatch.createStarted();
-        while (!condition.call()) {
-            assertThat(stopwatch.elapsed()).as(description).isLessThan(Duration.ofMinutes(2));
-            Thread.sleep(200);
         }
     }
 }

@@ -180,10 +180,14 @@ public final class SimulatedViews {
 
     /** Starts a read without simulating; see {@link #createCallback}. */
     void startRead(int nodeId, ReadRequest request, Consumer<Object> onResult) {
-        simulation.node(nodeId).process().loop(0).execute(() -> requireNonNull(clients.get(nodeId))
-                .prepare(EncodedShape.of(ViewModel.SHAPE))
-                .read(request, SECONDS.toNanos(5))
-                .addCallback(createCallback(onResult)));
+        simulation
+                .node(nodeId)
+                .process()
+                .loop(0)
+                .execute(() -> requireNonNull(clients.get(nodeId))
+                        .prepare(EncodedShape.of(ViewModel.SHAPE))
+                        .read(request, SECONDS.toNanos(5))
+                        .addCallback(createCallback(onResult)));
     }
 
     private Object readPage(int nodeId, ReadRequest request, ByteWriter rows) {

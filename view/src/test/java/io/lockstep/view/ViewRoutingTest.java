@@ -1,18 +1,13 @@
 package io.lockstep.view;
 
-import com.google.common.collect.Multiset;
-import com.google.common.collect.HashMultiset;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.lockstep.runtime.rpc.RpcEndpoint;
-import io.lockstep.protocol.view.ViewMessage;
-import java.util.Set;
-import java.util.HashSet;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static io.lockstep.view.SimulatedViews.GATEWAY_NODE_ID;
 import static io.lockstep.view.SimulatedViews.PROJECTOR_NODE_ID;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.view.EncodedShape;
 import io.lockstep.protocol.view.Page;
@@ -20,9 +15,11 @@ import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
+import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.simulation.NetworkConditions;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlException;
@@ -32,7 +29,10 @@ import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.type.SqlType;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -227,7 +227,8 @@ class ViewRoutingTest {
         List<Object> outcomes = new ArrayList<>();
         for (int index = 0; index < count; index++) {
             var request = new ReadRequest(0, new byte[0], null, false, index, 1, 0, false);
-            simulation.schedule(index * interval.toNanos(), () -> views.startRead(GATEWAY_NODE_ID, request, outcomes::add));
+            simulation.schedule(
+                    index * interval.toNanos(), () -> views.startRead(GATEWAY_NODE_ID, request, outcomes::add));
         }
         simulation.runUntil(() -> outcomes.size() == count, SimulatedViews.TIMEOUT);
         assertThat(outcomes).hasOnlyElementsOfType(Page.class);

@@ -30,7 +30,7 @@ public final class Servers {
                 Statement statement = connection.createStatement()) {
             if (isLockstep(connection)) {
                 ResultSet nodes = statement.executeQuery(
-                        "SELECT sql_address FROM lockstep.nodes WHERE state <> 'down' AND roles LIKE '%gateway%' ORDER BY node_id");
+                        "SELECT sql_address FROM lockstep.nodes WHERE state <> 'down' AND sql_port > 0 AND roles LIKE '%gateway%' ORDER BY node_id");
                 while (nodes.next()) {
                     hosts.add(HostAndPort.fromString(nodes.getString(1)));
                 }

@@ -3,7 +3,6 @@ package io.lockstep.cli.node;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
 import com.sun.management.OperatingSystemMXBean;
 import io.lockstep.gateway.Gateway;
@@ -11,8 +10,6 @@ import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.runtime.NodeRuntime;
-import io.lockstep.runtime.system.peer.ClusterSecret;
-import io.lockstep.runtime.system.peer.PeerSettings;
 import io.lockstep.server.MemoryPlan;
 import io.lockstep.server.NodeConfig;
 import io.lockstep.server.NodeProcess;
@@ -59,14 +56,8 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "Where the node keeps its data.")
     Path dataDirectory;
 
-    @Option(
-            names = "--seeds",
-            required = true,
-            split = "\\s*,\\s*",
-            splitSynopsisLabel = ",",
-            paramLabel = "ID=HOST:PORT",
-            description = "The peer addresses of the first controller voters; the same on every node.")
-    Map<Integer, String> seeds;
+    @Mixin
+    PeerOptions peers;
 
     @Option(
             names = "--roles",
@@ -123,13 +114,6 @@ public final class NodeCommand implements Callable<Integer> {
     List<Integer> loopCpus = new ArrayList<>();
 
     @Option(
-            names = "--cluster-secret-file",
-            paramLabel = "FILE",
-            description = "The secret by which nodes authenticate each other. Alternative: LOCKSTEP_CLUSTER_SECRET.")
-    @Nullable
-    Path clusterSecretFile;
-
-    @Option(
             names = "--password-file",
             paramLabel = "FILE",
             description = "The initial password of the user lockstep. Alternative: LOCKSTEP_PASSWORD.")
@@ -153,11 +137,6 @@ public final class NodeCommand implements Callable<Integer> {
     // (journal/design/client-encryption.md).
     @Option(names = "--allow-plaintext-clients", description = "Accept SQL sessions without TLS from beyond loopback.")
     boolean allowsPlaintextClients;
-
-    @Option(
-            names = "--peer-tls-on-loopback",
-            description = "Encrypt peer traffic on loopback too, as it always is elsewhere.")
-    boolean peerTlsOnLoopback;
 
     @Option(
             names = "--initial-nodes",
@@ -203,13 +182,12 @@ public final class NodeCommand implements Callable<Integer> {
                 advertisedHost != null || !listen.sql().getAddress().isAnyLocalAddress(),
                 "--listen %s needs --advertise",
                 listenHost);
+        Map<Integer, String> seeds = peers.getSeeds();
         checkArgument(nodeId >= 0, "--node-id must not be negative");
         checkArgument(
                 !seeds.containsKey(nodeId) || roles.contains(Role.CONTROLLER),
                 "node %s is a seed, so --roles must include controller",
                 nodeId);
-        seeds.forEach((id, address) -> checkArgument(
-                HostAndPort.fromString(address).hasPort(), "the address %s of seed %s has no port", address, id));
         NodeDescriptor descriptor = new NodeDescriptor(
                 nodeId,
                 List.copyOf(roles),
@@ -222,20 +200,15 @@ public final class NodeCommand implements Callable<Integer> {
                 FeatureVersion.SUPPORTED);
         NodeConfig node = new NodeConfig(
                 descriptor,
-                seeds.keySet().stream().sorted().toList(),
+                peers.listSeedIds(),
                 initialNodeCount != null ? initialNodeCount : seeds.size(),
                 shape.toSettings(),
-                Gateway.createInitialCatalog(readSecret("password", passwordFile), new SecureRandom()),
+                Gateway.createInitialCatalog(NodeDefaults.readSecret("password", passwordFile), new SecureRandom()),
                 memory.shares(),
                 dataLoss.applyTo(
                         ReplicationOptions.forMemoryBudget(memory.shares().replicationBytes())),
                 dataLoss.listSurvivingNodeIds(),
                 tuning.toConfig());
-        PeerSettings peers = new PeerSettings(
-                nodeId,
-                descriptor.peerAddress(),
-                new ClusterSecret(readSecret("cluster-secret", clusterSecretFile)),
-                peerTlsOnLoopback);
         if (certificateFile == null && !listen.sql().getAddress().isLoopbackAddress()) {
             LoggerFactory.getLogger(NodeCommand.class)
                     .warn(
@@ -248,7 +221,7 @@ public final class NodeCommand implements Callable<Integer> {
                 loopCount,
                 loopCpus,
                 memory,
-                peers,
+                peers.createSettings(descriptor),
                 seeds,
                 listen,
                 loadClientTls(),
@@ -265,17 +238,5 @@ public final class NodeCommand implements Callable<Integer> {
                 (certificateFile == null) == (keyFile == null),
                 "--tls-certificate and --tls-key must be given together");
         return certificateFile == null ? null : ClientTls.loadContexts(certificateFile, requireNonNull(keyFile));
-    }
-
-    private static String readSecret(String name, @Nullable Path file) throws IOException {
-        String secret = file != null
-                ? PropertyFiles.readText(file).strip()
-                : Strings.nullToEmpty(NodeDefaults.readEnvironment(name));
-        checkArgument(
-                !secret.isEmpty(),
-                "a node authenticates its clients and peers: give --%s-file or set %s",
-                name,
-                NodeDefaults.toVariableName(name));
-        return secret;
     }
 }

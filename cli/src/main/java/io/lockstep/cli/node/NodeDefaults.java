@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CaseFormat;
+import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,7 +38,18 @@ public final class NodeDefaults implements IDefaultValueProvider {
                 .getProperty(name);
     }
 
-    static @Nullable String readEnvironment(String optionName) {
+    static String readSecret(String name, @Nullable Path file) throws IOException {
+        String secret =
+                file != null ? PropertyFiles.readText(file).strip() : Strings.nullToEmpty(readEnvironment(name));
+        checkArgument(
+                !secret.isEmpty(),
+                "a node authenticates its clients and peers: give --%s-file or set %s",
+                name,
+                toVariableName(name));
+        return secret;
+    }
+
+    private static @Nullable String readEnvironment(String optionName) {
         return System.getenv(toVariableName(optionName));
     }
 

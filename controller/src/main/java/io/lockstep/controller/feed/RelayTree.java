@@ -15,7 +15,8 @@ import java.util.stream.Collectors;
 
 /**
  * The tree over the live nodes, which each node derives from the metadata. Below the first level a node has two
- * parents and takes each cut from whichever delivers it first, so one dead or slow relay delays nobody.
+ * parents and takes each cut from whichever delivers it first, so one dead or slow relay delays nobody. Sidecars are
+ * leaves of the servers, so that no node depends on one, or changes its parents when one joins.
  */
 public final class RelayTree {
     static final int FIRST_LEVEL_SIZE = 24;
@@ -23,13 +24,15 @@ public final class RelayTree {
     /** Each pair of relays shares this many children. */
     static final int FAN_OUT = 16;
 
+    private final ClusterMetadata metadata;
     private final int leaderId;
     private final List<Integer> nodeIds;
 
     public RelayTree(ClusterMetadata metadata) {
+        this.metadata = metadata;
         leaderId = metadata.controller().leaderId();
         nodeIds = metadata.nodes().values().stream()
-                .filter(node -> node.nodeId() != leaderId)
+                .filter(node -> node.nodeId() != leaderId && !node.descriptor().isSidecar())
                 .sorted(Comparator.comparingInt(RelayTree::computeRank))
                 .map(ClusterNode::nodeId)
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -53,6 +56,10 @@ public final class RelayTree {
 
     /** Returns the parents of {@code nodeId}, starting with the one that should carry its status. */
     public List<Address> listParents(int nodeId) {
+        ClusterNode node = metadata.nodes().get(nodeId);
+        if (node != null && node.descriptor().isSidecar()) {
+            return listSidecarParents(node.descriptor().sidecarNumber());
+        }
         int index = nodeIds.indexOf(nodeId);
         if (index < FIRST_LEVEL_SIZE) {
             return List.of(Service.CONTROLLER.addressOn(leaderId));
@@ -61,6 +68,16 @@ public final class RelayTree {
         return List.of(
                 Service.CLUSTER_FEED.addressOn(nodeIds.get(parentIndex)),
                 Service.CLUSTER_FEED.addressOn(nodeIds.get(parentIndex ^ 1)));
+    }
+
+    private List<Address> listSidecarParents(int sidecarNumber) {
+        List<Integer> serverIds = nodeIds.stream().filter(metadata::isLive).toList();
+        if (serverIds.size() < 2) {
+            return List.of(Service.CONTROLLER.addressOn(leaderId));
+        }
+        return List.of(
+                Service.CLUSTER_FEED.addressOn(serverIds.get(sidecarNumber % serverIds.size())),
+                Service.CLUSTER_FEED.addressOn(serverIds.get((sidecarNumber + 1) % serverIds.size())));
     }
 
     /** Projectors are the busiest nodes and every view waits for them, so they come last, as leaves. */

@@ -260,6 +260,7 @@ public final class ControllerLeader {
     private void runMaintenance() {
         slowNodes.updateNodes(MAINTENANCE_INTERVAL_NANOS);
         groups.updatePlacement();
+        nodes.removeEndedSidecars();
         contactSilentNodes();
         sessions.releaseOrphans();
         orphanedLocks.releaseLocks();
@@ -306,7 +307,7 @@ public final class ControllerLeader {
         if (reason != null) {
             endpoint.send(
                     Service.CLUSTER_FEED.addressOn(nodeId), new FeedMessage.JoinRefused(join.incarnation(), reason));
-        } else if (nodes.register(join)) {
+        } else if (nodes.register(join, uncommitted.latestCut().number())) {
             uncommitted.runAfterCommit(() -> publisher.sendCompleteState(nodeId));
         } else {
             LOG.warn(

@@ -3,6 +3,7 @@ package io.lockstep.controller.recovery;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
@@ -51,7 +52,9 @@ public final class CatalogExchange {
         if (version <= getNewestCatalog().version() || nowNanos - nextRequestNanos < 0) {
             return;
         }
-        List<Integer> peerIds = view.metadata().nodes().keySet().stream()
+        List<Integer> peerIds = view.metadata().nodes().values().stream()
+                .filter(node -> !node.descriptor().isSidecar())
+                .map(ClusterNode::nodeId)
                 .filter(nodeId -> nodeId != endpoint.address().nodeId())
                 .toList();
         if (!peerIds.isEmpty()) {

@@ -98,8 +98,10 @@ public final class SurvivorDiscovery {
             return;
         }
         for (ClusterNode node : extraNodes) {
-            requiredNodeIds.add(node.nodeId());
-            setPeerAddress(node.descriptor());
+            if (!node.descriptor().isSidecar()) {
+                requiredNodeIds.add(node.nodeId());
+                setPeerAddress(node.descriptor());
+            }
         }
         onDiscovered = callback;
         finishIfComplete();
@@ -147,6 +149,7 @@ public final class SurvivorDiscovery {
                                         CutChain.getHistoryNumber(metadata),
                                         metadata.nodes().values().stream()
                                                 .map(ClusterNode::descriptor)
+                                                .filter(node -> !node.isSidecar())
                                                 .toList(),
                                         omitsRequester)));
     }

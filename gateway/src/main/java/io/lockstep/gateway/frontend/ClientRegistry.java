@@ -2,6 +2,8 @@ package io.lockstep.gateway.frontend;
 
 import io.lockstep.protocol.activity.ActivityClient;
 import io.lockstep.protocol.activity.ActivityMessage;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.Map;
@@ -16,12 +18,15 @@ public final class ClientRegistry {
 
     private final Map<Integer, Entry> clients = new ConcurrentHashMap<>();
     private final AtomicInteger lastSessionId = new AtomicInteger();
-    private final int firstProcessId;
+    private final ClusterView cluster;
+    private final int nodeId;
+    private volatile int firstProcessId;
 
     private volatile boolean isShuttingDown;
 
-    public ClientRegistry(int nodeId) {
-        firstProcessId = ActivityClient.getFirstProcessId(nodeId);
+    public ClientRegistry(ClusterView cluster, int nodeId) {
+        this.cluster = cluster;
+        this.nodeId = nodeId;
     }
 
     /** Refuses new sessions, and closes each existing one between two transactions. */
@@ -42,6 +47,11 @@ public final class ClientRegistry {
         if (clients.size() >= MAX_SESSION_COUNT) {
             throw new SqlException(
                     SqlState.TOO_MANY_CONNECTIONS, "too many clients: a node serves at most " + MAX_SESSION_COUNT);
+        }
+        // A sidecar gets another range if it joins again.
+        ClusterNode node = cluster.metadata().nodes().get(nodeId);
+        if (node != null) {
+            firstProcessId = ActivityClient.getFirstProcessId(node.descriptor());
         }
         int sessionId;
         do {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
@@ -16,7 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /** Sends {@link ActivityMessage}s to the gateways of a cluster. Use it on the loop of its lane. */
 public final class ActivityClient {
@@ -36,8 +37,10 @@ public final class ActivityClient {
         this.localNodeId = runtime.nodeId();
     }
 
-    public static int getFirstProcessId(int nodeId) {
-        return nodeId % NODE_ID_MODULUS * PROCESS_IDS_PER_NODE;
+    /** Sidecars count down from the highest range, because their random ids would collide. */
+    public static int getFirstProcessId(NodeDescriptor node) {
+        return Math.floorMod(node.isSidecar() ? -node.sidecarNumber() : node.nodeId(), NODE_ID_MODULUS)
+                * PROCESS_IDS_PER_NODE;
     }
 
     /** Sends {@code request} to every live gateway, and returns the ids of the nodes that did not respond. */
@@ -49,16 +52,16 @@ public final class ActivityClient {
     public LoopFuture<List<Integer>> sendSignal(
             ActivityMessage.Signal signal, Consumer<ActivityMessage.SignalResult> onResponse) {
         int firstProcessId = signal.processId() - signal.processId() % PROCESS_IDS_PER_NODE;
-        return call(nodeId -> getFirstProcessId(nodeId) == firstProcessId, signal, onResponse);
+        return call(node -> getFirstProcessId(node) == firstProcessId, signal, onResponse);
     }
 
     private <R extends Message> LoopFuture<List<Integer>> call(
-            IntPredicate nodeFilter, RpcRequest<R> request, Consumer<R> onResponse) {
+            Predicate<NodeDescriptor> nodeFilter, RpcRequest<R> request, Consumer<R> onResponse) {
         Set<Integer> silentNodeIds = new TreeSet<>();
         List<LoopFuture<Void>> calls = cluster.metadata().nodes().values().stream()
                 .filter(node -> node.hasRole(Role.GATEWAY) && (node.isLive() || node.nodeId() == localNodeId))
+                .filter(node -> nodeFilter.test(node.descriptor()))
                 .map(ClusterNode::nodeId)
-                .filter(nodeFilter::test)
                 .map(nodeId -> rpc.call(Service.GATEWAY.addressOn(nodeId), request, TIMEOUT_NANOS)
                         .exceptionally(_ -> {
                             silentNodeIds.add(nodeId);

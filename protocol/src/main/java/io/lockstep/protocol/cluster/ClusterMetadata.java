@@ -47,7 +47,7 @@ public record ClusterMetadata(
     }
 
     public PacingPolicy getPacingPolicy() {
-        PacingPolicy policy = PacingPolicy.forCluster(nodes.size(), settings.projectorPartitions());
+        PacingPolicy policy = PacingPolicy.forCluster(countServers(), settings.projectorPartitions());
         return settings.cutIntervalMillis() == ClusterSettings.AUTOMATIC
                 ? policy
                 : policy.withCutInterval(MILLISECONDS.toNanos(settings.cutIntervalMillis()));
@@ -55,8 +55,17 @@ public record ClusterMetadata(
 
     /** Returns the interval between cuts under load, unless a setting overrides it. */
     public long getDefaultCutIntervalNanos() {
-        return PacingPolicy.forCluster(nodes.size(), settings.projectorPartitions())
+        return PacingPolicy.forCluster(countServers(), settings.projectorPartitions())
                 .cutIntervalNanos();
+    }
+
+    /** Sidecars come and go with the application, which must not change the pacing of writes. */
+    private int countServers() {
+        int count = 0;
+        for (ClusterNode node : nodes.values()) {
+            count += node.descriptor().isSidecar() ? 0 : 1;
+        }
+        return count;
     }
 
     public List<NodeDescriptor> listControllerHosts() {

@@ -11,6 +11,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lockstep.cli.cluster.LocalCluster;
 import io.lockstep.cli.cluster.LocalNode;
+import io.lockstep.cli.node.PropertyFiles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -140,8 +141,8 @@ public final class TestCluster implements AutoCloseable {
     /** Starts {@code nodeId} with the directory and ports of {@code machineIndex}, which is 3 or more. The caller ends it. */
     public Process startExtraProcess(int nodeId, int machineIndex) throws IOException {
         int port = getSqlPort(3 * machineIndex);
-        ProcessBuilder builder = new ProcessBuilder(
-                Commands.PROJECT_ROOT.resolve("bin/lockstep").toString(),
+        return startProcess(
+                machineIndex,
                 "node",
                 "--config=" + directory.resolve("node-0.properties"),
                 "--node-id=" + nodeId,
@@ -149,6 +150,25 @@ public final class TestCluster implements AutoCloseable {
                 "--sql-port=" + port,
                 "--peer-port=" + (port + 1),
                 "--http-port=" + (port + 2));
+    }
+
+    /** Starts {@code lockstep gateway} on the port {@code getSqlPort(3 * machineIndex)}. The caller ends it. */
+    public Process startSidecar(int machineIndex) throws IOException {
+        return startProcess(
+                machineIndex,
+                "gateway",
+                "--seeds=" + readSeeds(),
+                "--cluster-secret-file=" + directory.resolve("cluster-secret"),
+                "--sql-port=" + getSqlPort(3 * machineIndex));
+    }
+
+    private String readSeeds() throws IOException {
+        return PropertyFiles.read(directory.resolve("node-0.properties")).getProperty("seeds");
+    }
+
+    private Process startProcess(int machineIndex, String... arguments) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(ObjectArrays.concat(
+                Commands.PROJECT_ROOT.resolve("bin/lockstep").toString(), arguments));
         builder.environment().put("LOCKSTEP_SKIP_BUILD", "1");
         return builder.redirectErrorStream(true)
                 .redirectOutput(

@@ -1,15 +1,15 @@
 package io.lockstep.testing.simulator;
 
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.atomic.LongAdder;
-import io.lockstep.runtime.rpc.RpcEndpoint;
-import io.lockstep.protocol.view.ViewMessage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.view.ViewMessage;
+import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -1,6 +1,5 @@
 package io.lockstep.testing.simulator;
 
-import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.Service;
@@ -8,6 +7,7 @@ import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.simulation.NetworkConditions;
 import io.lockstep.simulation.Simulation;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.IntToLongFunction;
 
 /** Makes the nodes of a simulated cluster differ in speed, as shared virtual machines do. */

@@ -179,6 +179,19 @@ public final class SimulatedCluster {
                 shardLaneCount,
                 /* memoryBytes= */ 0,
                 FeatureVersion.SUPPORTED);
+        return startProcess(machine, descriptor);
+    }
+
+    /** Starts a gateway as {@code lockstep gateway} does. It does not belong to {@link #nodeIds}. */
+    void startSidecar(int nodeId) {
+        SimulatedNode machine = simulation.node(nodeId);
+        nodes.put(
+                nodeId,
+                startProcess(
+                        machine, NodeDescriptor.createSidecar(nodeId, machine.getHostName(), 1, /* memoryBytes= */ 0)));
+    }
+
+    private Node startProcess(SimulatedNode machine, NodeDescriptor descriptor) {
         NodeConfig config = new NodeConfig(
                 descriptor,
                 hasSoleSeed ? List.of(0) : SEED_IDS,
@@ -191,7 +204,7 @@ public final class SimulatedCluster {
                 tuning);
         NodeRuntime runtime = machine.start(simulation.random().nextInt(1, 5));
         try {
-            if (nodeId == 0 && isCreationPending) {
+            if (machine.nodeId() == 0 && isCreationPending) {
                 isCreationPending = false;
                 runtime.disk().open(CreationMarker.FILE_NAME).close();
             }

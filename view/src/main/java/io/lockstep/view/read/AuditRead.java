@@ -36,7 +36,8 @@ final class AuditRead {
                 () -> readPages(service, readable, request),
                 page -> {
                     keepAlive.cancel();
-                    page.map(ViewMessage.Rows::new).ifPresentOrElse(responder, onDeclined);
+                    page.map(result -> new ViewMessage.Rows(result, /* hasWaitedForCut= */ false))
+                            .ifPresentOrElse(responder, onDeclined);
                 },
                 _ -> {
                     keepAlive.cancel();

@@ -215,7 +215,9 @@ final class ReadServer {
             Page page = read.get();
             return page == null
                     ? null
-                    : new ViewMessage.Rows(new Page(page.cut(), page.rowCount(), rows.toByteArray(), page.next()), /* hasWaitedForCut= */ false);
+                    : new ViewMessage.Rows(
+                            new Page(page.cut(), page.rowCount(), rows.toByteArray(), page.next()),
+                            /* hasWaitedForCut= */ false);
         } catch (SqlException rowError) {
             return new ViewMessage.Failed(rowError.error());
         }

@@ -7,7 +7,6 @@ import com.google.common.math.LongMath;
 import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.state.ControllerRecord;
 import io.lockstep.protocol.cluster.ClusterMetadata;
-import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Dataflow;
 import java.util.List;
 import java.util.Map;
@@ -81,8 +80,9 @@ final class AutomaticRebuilds {
             }
         }
         long previousCount = upNodeCount;
-        upNodeCount =
-                metadata.nodes().values().stream().filter(ClusterNode::isUp).count();
+        upNodeCount = metadata.nodes().values().stream()
+                .filter(node -> node.isUp() && !node.descriptor().isSidecar())
+                .count();
         if (upNodeCount > previousCount) {
             attemptsByIndexId.replaceAll((_, attempt) -> attempt.withoutBackoff());
         }

@@ -12,6 +12,8 @@ import io.lockstep.protocol.cluster.LeaseState;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.runtime.PeerAdmission;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,6 +35,9 @@ public final class NodeTracker {
 
     /** How long a status may wait behind large messages that are still arriving from its node. */
     private static final long MAX_GRACE_NANOS = SECONDS.toNanos(30);
+
+    /** Its sessions lose their locks with its registration, and it ends those sessions well within this time. */
+    private static final long SIDECAR_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
     private record ReplicaKey(long dataflowId, Role role, int partition) {
         ReplicaKey(ReplicaProgress replica) {
@@ -107,9 +112,11 @@ public final class NodeTracker {
         return getObservation(nodeId).silenceNanos;
     }
 
-    /** Returns false if a live node at another address has the same id. */
-    public boolean register(FeedMessage.Join join) {
-        NodeDescriptor descriptor = join.descriptor();
+    /** Returns false if a live node at another address has the same id. The node will start with {@code latestCut}. */
+    public boolean register(FeedMessage.Join join, long latestCut) {
+        NodeDescriptor descriptor = join.descriptor().isSidecar()
+                ? join.descriptor().withSidecarNumber(findFreeSidecarNumber())
+                : join.descriptor();
         ClusterNode existing = metadata.findNode(descriptor.nodeId());
         if (existing != null && existing.incarnation() == join.incarnation()) {
             return true;
@@ -135,7 +142,35 @@ public final class NodeTracker {
                         descriptor, join.incarnation(), Liveness.RECOVERING, existing != null && existing.draining())
                 .withLease(LeaseState.INITIAL.withNewVoter(isNew)));
         observations.remove(descriptor.nodeId());
+        if (descriptor.isSidecar() && join.clusterId() == PeerAdmission.NO_CLUSTER) {
+            getObservation(descriptor.nodeId()).initialCut = latestCut;
+        }
         return true;
+    }
+
+    private int findFreeSidecarNumber() {
+        BitSet usedNumbers = new BitSet();
+        metadata.current()
+                .nodes()
+                .values()
+                .forEach(node -> usedNumbers.set(node.descriptor().sidecarNumber()));
+        return usedNumbers.nextClearBit(1);
+    }
+
+    /** Removes the sidecars that have ended. One that was only cut off joins again. */
+    public void removeEndedSidecars() {
+        for (ClusterNode node : metadata.current().nodes().values()) {
+            if (node.descriptor().isSidecar()
+                    && !node.isLive()
+                    && (node.isStopped() || getSilenceNanos(node.nodeId()) > SIDECAR_TIMEOUT_NANOS)) {
+                LOG.info(
+                        "Removing the gateway {} at {}",
+                        node.nodeId(),
+                        node.descriptor().peerAddress());
+                metadata.removeNode(node.nodeId());
+            }
+        }
+        observations.keySet().removeIf(nodeId -> metadata.findNode(nodeId) == null);
     }
 
     public boolean isRegistered(int nodeId, long incarnation) {
@@ -193,6 +228,7 @@ public final class NodeTracker {
             IndexedStatus latest = getObservation(node.nodeId()).latest;
             if (node.isLive()
                     && !node.isStopped()
+                    && getObservation(node.nodeId()).initialCut < cutNumber
                     && (latest == null || latest.status.cutNumber() - latest.status.unstoredCutCount() < cutNumber)) {
                 return false;
             }
@@ -235,6 +271,9 @@ public final class NodeTracker {
 
         /** The replicas in build statuses that are newer than {@link #complete}. */
         final Map<ReplicaKey, IndexedStatus> partialStatuses = new LinkedHashMap<>();
+
+        /** A cut that the process has before it serves anything, or -1. */
+        long initialCut = -1;
 
         long silenceNanos;
         long graceNanos;

@@ -164,7 +164,8 @@ final class ReplicaLink {
             if (caller != null) {
                 sentNanos = nowNanos;
                 sentCallCount++;
-                rpcCall = rpc.call(address, read, CALL_TIMEOUT_NANOS, this, () -> accept(NO_RESPONSE), this::onKeepAlive);
+                rpcCall =
+                        rpc.call(address, read, CALL_TIMEOUT_NANOS, this, () -> accept(NO_RESPONSE), this::onKeepAlive);
             }
         }
 

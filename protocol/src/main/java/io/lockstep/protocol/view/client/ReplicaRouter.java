@@ -1,7 +1,5 @@
 package io.lockstep.protocol.view.client;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -13,6 +11,8 @@ import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.async.TimeoutQueue;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +32,7 @@ final class ReplicaRouter {
     /** A local replica that cannot answer at once usually waits for a cut that no other replica has either. */
     private static final long LOCAL_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(150);
 
-    private static final int HEDGE_LATENCY_FACTOR = 3;
+    private static final int HEDGE_LATENCY_FACTOR = 2;
 
     /** A loop keeps to its replica while that takes at most twice as long as the fastest, and this much more. */
     private static final long LATENCY_TOLERANCE_NANOS = MICROSECONDS.toNanos(500);

@@ -3,7 +3,6 @@ package io.lockstep.protocol.view.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.protocol.cluster.ReplicaFailures;
@@ -11,10 +10,8 @@ import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.protocol.view.ViewMessage.Reason;
-import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Message;
-import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.async.TimeoutQueue;
 import io.lockstep.sql.SqlError;

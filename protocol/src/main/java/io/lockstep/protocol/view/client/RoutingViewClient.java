@@ -98,7 +98,9 @@ public final class RoutingViewClient implements ViewClient {
                 Dataflow dataflow = router.cluster.metadata().dataflows().get(dataflowId);
                 return dataflow == null
                         ? List.of()
-                        : router.listCandidates(dataflow.viewNodeIds().get(request.partition()), router.loop.nowNanos()).stream()
+                        : router
+                                .listCandidates(dataflow.viewNodeIds().get(request.partition()), router.loop.nowNanos())
+                                .stream()
                                 .map(link -> link.nodeId)
                                 .toList();
             });

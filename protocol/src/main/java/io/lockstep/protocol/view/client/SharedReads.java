@@ -2,6 +2,7 @@ package io.lockstep.protocol.view.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.runtime.async.LoopFuture;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,9 @@ final class SharedReads {
     private final @Nullable Result[] results = new Result[SLOT_COUNT];
 
     private final @Nullable CoalescedRead[] latestReads = new CoalescedRead[SLOT_COUNT];
+
+    private long metadataVersion = -1;
+    private long refreshAgeNanos;
 
     SharedReads(ReplicaRouter router) {
         this.router = router;
@@ -124,7 +128,12 @@ final class SharedReads {
 
     /** More frequent refreshes would fetch the same cut again, and hundreds of gateways would overload the owners. */
     private long getRefreshAgeNanos() {
-        return router.cluster.metadata().getDefaultCutIntervalNanos();
+        ClusterMetadata metadata = router.cluster.metadata();
+        if (metadata.version() != metadataVersion) {
+            metadataVersion = metadata.version();
+            refreshAgeNanos = metadata.getDefaultCutIntervalNanos();
+        }
+        return refreshAgeNanos;
     }
 
     private long getMaxAgeNanos() {

@@ -1,0 +1,51 @@
+# Forwarded reads
+
+## Problem
+
+A forwarded read took two peer frames, and by [an earlier measurement](view-partitions.md) 23 us. A gateway also kept to one replica until a hedged request
+beat it, and a replica served reads without a token until it was 5 s behind.
+
+## Where the time goes
+
+Three one-core nodes with one partition each served reads only, on 12 connections of depth 16. The loops used 14.5 us per read through any node and 7.0 us with
+`--route`, so each of the two reads in three that were not local added 11 us (one run each, on a busy machine).
+
+| Part, from a profile | Share of the 14.5 us |
+| --- | --- |
+| Reading the rows | 23% |
+| Sending and receiving peer frames in the kernel, at 0.25 frames per read | About 17% |
+| Sending to clients | 9% |
+| Encoding, decoding and tracking the calls, and parsing a pipeline twice for read-ahead | About 23%, in parts of under 1 us |
+
+Our first plan was to batch reads per peer and to pass their rows through undecoded. Both were already so: the messages of one loop iteration share a frame,
+and a replica writes the client's DataRow messages. The two frames per read of the real cluster came from its rate. With 1,000 reads a second per loop,
+spread over seven peers, no two meet in one iteration.
+
+## Spacing the batches
+
+So only waiting makes batches. `ReplicaLink` sends at most four per round trip, and waits at most 0.5 ms. A lone connection never waits, since its next read
+comes a round trip later. That helps where one loop has thousands of reads a second for one peer, as a [sidecar](sidecar-gateways.md) does. In
+`ViewRoutingTest`, 10,000 reads a second over a round trip of 2.3 ms take under 0.3 frames each instead of one.
+
+## Choosing the replica
+
+`ForwardedReadBenchmark` reads through two quiet gateways from 24 simulated servers that stall, with seed 1.
+
+| Design | Mean / p99, ms | Requests per read |
+| --- | --- | --- |
+| Before: one replica, avoided for 1 s after a hedge beats it; hedge after 4 times the mean | 3.2 / 13 | 1.01 |
+| Spaced batches; choose by smoothed latency and silence; the same hedge | 3.3 / 14 | 1.01 |
+| Hedge after 3 times the mean | 3.2 / 12 | 1.02 |
+| **Hedge after twice the mean** | 3.2 / 9 | 1.05 |
+
+We expected the choice to shorten the tail, and it did not: a stall of 5 ms is over before it can be avoided, so only the hedge helps. The choice stays
+for a replica that is steadily slow but beats the hedge, which kept all its reads before and now gets under 5% (`ViewRoutingTest`). It also took
+forwarded token reads from 25.5 to 19.9 ms on average, with stalls and uneven lag, and to 21.3 ms with the old hedge.
+
+A replica that is 100 ms behind now declines forwarded reads, unless all are. Before, one that was 2 s behind gave the other nodes' sessions a visibility
+p99 of 1.9 s (`StableCutSimulationTest`).
+
+## Not built
+
+One message for a whole batch, with packed requests and no call object per read, could save about 3 of the 11 us. The aim of 5 us also needs batches of
+about 30 reads.
