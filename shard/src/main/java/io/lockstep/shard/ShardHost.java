@@ -149,6 +149,11 @@ public final class ShardHost implements AutoCloseable {
                         .ifPresentOrElse(
                                 replica -> replica.scans().scan(request, responder),
                                 () -> responder.accept(new ScanRefusal(false)));
+            case ShardMessage.SizeRequest request ->
+                findReplica(request.shardId())
+                        .ifPresentOrElse(
+                                replica -> replica.scans().estimateSizes(request, responder),
+                                () -> responder.accept(new ScanRefusal(false)));
             case PinPositions request ->
                 replicas.values().forEach(replica -> replica.scans().pin(request));
             case StreamDemands(List<StreamDemand> demands) ->

@@ -22,10 +22,12 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
@@ -180,6 +182,19 @@ final class RocksStateStore implements StateStore {
         try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
             runModification(() -> database.flush(options));
         }
+    }
+
+    @Override
+    public long estimateBytes(byte[] from, byte[] to) {
+        return callNative(() -> {
+            try (Slice start = new Slice(from);
+                    Slice limit = new Slice(to)) {
+                return database.getApproximateSizes(
+                                List.of(new Range(start, limit)),
+                                SizeApproximationFlag.INCLUDE_FILES,
+                                SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+            }
+        });
     }
 
     @Override

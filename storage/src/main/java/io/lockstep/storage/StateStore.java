@@ -36,6 +36,16 @@ public interface StateStore extends StateReader, AutoCloseable {
 
     StateSnapshot openSnapshot();
 
+    /** Returns about how many bytes the keys in {@code [from, to)} and their values occupy. Blocks. */
+    default long estimateBytes(byte[] from, byte[] to) {
+        long[] byteCount = {0};
+        scan(from, to, false, (key, value) -> {
+            byteCount[0] += key.length + value.length;
+            return true;
+        });
+        return byteCount[0];
+    }
+
     /** Blocks until every batch written before the call is durable, which may include a wait for free disk space. */
     void flush();
 

@@ -55,6 +55,7 @@ public final class StatementContext implements EvaluationContext {
     private @Nullable WideRowMemory wideRowMemory;
     private @Nullable Map<String, LoopFuture<List<Object[]>>> systemRowsByName;
     private @Nullable LoopFuture<List<SessionStatus>> clusterSessions;
+    private @Nullable LoopFuture<RelationSizes> relationSizes;
 
     // Copies for computations, which must not read the session.
     private @Nullable Long transactionTimestamp;
@@ -129,8 +130,7 @@ public final class StatementContext implements EvaluationContext {
 
     @Override
     public @Nullable Object callSessionFunction(String name, Object[] arguments) {
-        SideEffectFunctions.Implementation function =
-                name.equals("pg_blocking_pids") ? this::listBlockingProcessIds : SideEffectFunctions.find(name);
+        SideEffectFunctions.Implementation function = findWaitingFunction(name);
         if (function != null) {
             return WorkMeter.callOnLoop(() -> callOrReplay(function, name, arguments));
         }
@@ -143,6 +143,19 @@ public final class StatementContext implements EvaluationContext {
     LoopFuture<List<Object[]>> fetchSystemRows(String name) {
         systemRowsByName = Objects.requireNonNullElseGet(systemRowsByName, HashMap::new);
         return systemRowsByName.computeIfAbsent(name, _ -> SystemViews.fetchRows(session, name));
+    }
+
+    private SideEffectFunctions.@Nullable Implementation findWaitingFunction(String name) {
+        if (RelationSizes.FUNCTION_NAMES.contains(name)) {
+            return (_, arguments) ->
+                    fetchRelationSizes().thenApply(sizes -> sizes.computeSize(name, (long) arguments[0]));
+        }
+        return name.equals("pg_blocking_pids") ? this::listBlockingProcessIds : SideEffectFunctions.find(name);
+    }
+
+    private LoopFuture<RelationSizes> fetchRelationSizes() {
+        relationSizes = Objects.requireNonNullElseGet(relationSizes, () -> RelationSizes.fetchSizes(session));
+        return relationSizes;
     }
 
     private LoopFuture<List<Long>> listBlockingProcessIds(Session caller, Object[] arguments) {

@@ -28,6 +28,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.InvalidDefinition;
+import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
@@ -56,6 +57,9 @@ public final class SystemViews {
     private static final Set<String> NODE_STATUS_VIEWS = Set.of("lockstep.nodes", "lockstep.shards");
 
     private record Definition(List<ResultColumn> columns, Function<Session, LoopFuture<List<Object[]>>> rows) {}
+
+    /** The columns whose messages can quote a row of any relation. */
+    private static final Set<String> COLUMNS_WITH_ROW_VALUES = Set.of("detail", "failure", "read_error");
 
     private static final ImmutableMap<String, Definition> DEFINITIONS = ImmutableMap.<String, Definition>builder()
             .put(
@@ -137,7 +141,10 @@ public final class SystemViews {
     static LoopFuture<List<Object[]>> fetchRows(Session session, String name) {
         Definition definition = DEFINITIONS.get(name);
         if (definition != null) {
-            return definition.rows.apply(session);
+            LoopFuture<List<Object[]>> rows = definition.rows.apply(session);
+            return session.hasPrivilege(Privilege.READ)
+                    ? rows
+                    : rows.thenApply(fetched -> hideRowValues(definition.columns, fetched));
         }
         List<String> searchPath = session.getSearchPath();
         LoopFuture<Void> freshness = session.settings().readsLatest()
@@ -362,6 +369,17 @@ public final class SystemViews {
                         .startOperation(session.lane().controller()::fetchStatus)
                         .thenApply(status -> rows.apply(session.lane().cluster().metadata(), status)
                                 .toList()));
+    }
+
+    private static List<Object[]> hideRowValues(List<ResultColumn> columns, List<Object[]> rows) {
+        for (int column = 0; column < columns.size(); column++) {
+            if (COLUMNS_WITH_ROW_VALUES.contains(columns.get(column).name())) {
+                for (Object[] row : rows) {
+                    row[column] = row[column] == null ? null : "<insufficient privilege>";
+                }
+            }
+        }
+        return rows;
     }
 
     private static List<ResultColumn> parseColumns(String declarations) {

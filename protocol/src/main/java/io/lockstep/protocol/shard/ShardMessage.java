@@ -151,6 +151,15 @@ public sealed interface ShardMessage extends Message {
     /** Refuses a scan, for good if the replica has {@code expired} the position. */
     record ScanRefusal(boolean expired) implements ShardMessage {}
 
+    /** Asks any replica for the bytes that it stores for each of {@code relations}. */
+    record SizeRequest(int shardId, List<StoredRelation> relations) implements ShardMessage {}
+
+    /** The rows of a table if {@code indexId} is 0, and otherwise the entries of one of its local indexes. */
+    record StoredRelation(int storageId, int indexId) {}
+
+    /** Answers a {@link SizeRequest}, in the order of its relations. */
+    record SizeEstimates(long[] byteCounts) implements ShardMessage {}
+
     /** Keeps a cut scannable until released or for {@link #LEASE_NANOS}. */
     record PinPositions(long holderId, Cut cut, boolean released) implements ShardMessage {
         public static final long LEASE_NANOS = SECONDS.toNanos(30);

@@ -9,13 +9,17 @@ import io.lockstep.protocol.shard.ShardMessage.PinPositions;
 import io.lockstep.protocol.shard.ShardMessage.ScanFailure;
 import io.lockstep.protocol.shard.ShardMessage.ScanRefusal;
 import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
+import io.lockstep.protocol.shard.ShardMessage.SizeEstimates;
+import io.lockstep.protocol.shard.ShardMessage.SizeRequest;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -38,6 +42,7 @@ public final class ShardScanner {
 
     private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
     private static final long UNAVAILABLE_AFTER_NANOS = SECONDS.toNanos(20);
+    private static final long SIZE_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
     private final ClusterView cluster;
     private final RpcEndpoint rpc;
@@ -67,6 +72,30 @@ public final class ShardScanner {
         PageFetch fetch = new PageFetch(request, onPage, onError);
         fetch.send();
         return fetch::cancel;
+    }
+
+    /** Returns the estimates of the first replica that answers, or fails with 57P03 if none does. */
+    public LoopFuture<long[]> fetchSizes(SizeRequest request) {
+        LoopFuture<long[]> result = new LoopFuture<>();
+        requestSizes(request, ReplicaLocator.listAddresses(cluster, request.shardId()), result);
+        return result;
+    }
+
+    private void requestSizes(SizeRequest request, List<Address> replicas, LoopFuture<long[]> result) {
+        if (replicas.isEmpty()) {
+            result.completeExceptionally(new SqlException(
+                    SqlState.CANNOT_CONNECT_NOW, "shard " + request.shardId() + " has no reachable replica"));
+            return;
+        }
+        Runnable failOver = () -> requestSizes(request, replicas.subList(1, replicas.size()), result);
+        Consumer<Message> onResponse = response -> {
+            if (response instanceof SizeEstimates(long[] byteCounts)) {
+                result.complete(byteCounts);
+            } else {
+                failOver.run();
+            }
+        };
+        rpc.call(replicas.getFirst(), request, SIZE_TIMEOUT_NANOS, onResponse, failOver);
     }
 
     /** Keeps {@code cut} scannable on every replica until cancelled. Without it a busy shard keeps a cut for seconds. */

@@ -9,6 +9,7 @@ import io.lockstep.protocol.shard.ScanPage;
 import io.lockstep.protocol.shard.ShardMessage.PinPositions;
 import io.lockstep.protocol.shard.ShardMessage.ScanRefusal;
 import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
+import io.lockstep.protocol.shard.ShardMessage.SizeRequest;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.runtime.EventLoop;
@@ -107,6 +108,17 @@ public final class ScanService {
         if (!recentPages.tryScan(state.get(), request, prepared, onRecentPage)) {
             getOrLoadPin(key, prepared).scan(request, responder);
         }
+    }
+
+    public void estimateSizes(SizeRequest request, Consumer<Message> responder) {
+        AppliedState applied = state.get();
+        if (applied.appliedIndex() == 0 || !isReadableAt(applied.appliedIndex())) {
+            responder.accept(new ScanRefusal(false));
+            return;
+        }
+        List<ChangeView> changes = applied.unwrittenChanges().listViewsThrough(applied.appliedIndex());
+        store.scanReads()
+                .<Message>submitLong(() -> SizeEstimator.estimateSizes(store.data(), changes, request), responder);
     }
 
     public void pin(PinPositions request) {

@@ -26,7 +26,6 @@ final class SessionFunctions {
             pg_my_temp_schema(): oid
             pg_relation_is_publishable(regclass): bool
             oidvectortypes(oidvector): text
-            pg_table_size(regclass): int8
             pg_size_pretty(int8): text
             acldefault(char, oid): text[]
             pg_get_expr(text, oid): text
@@ -60,6 +59,7 @@ final class SessionFunctions {
             pg_sleep(float8): void
             pg_cancel_backend pg_terminate_backend(int4): bool
             pg_blocking_pids(int4): int4[]
+            pg_relation_size pg_table_size pg_indexes_size pg_total_relation_size(regclass): int8
             pg_stat_statements_reset(): void
             lockstep.verify(regclass): jsonb
             """;

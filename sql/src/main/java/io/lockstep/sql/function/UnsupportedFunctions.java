@@ -19,8 +19,8 @@ public final class UnsupportedFunctions {
             jsonb_path_query_first jsonb_pretty jsonb_strip_nulls justify_days justify_hours justify_interval lcm
             make_interval make_time make_timestamp make_timestamptz min_scale normalize num_nonnulls num_nulls parse_ident
             pg_advisory_lock_shared pg_advisory_unlock_shared pg_advisory_xact_lock_shared pg_column_size
-            pg_current_xact_id pg_database_size pg_indexes_size pg_notify pg_relation_size
-            pg_total_relation_size pg_try_advisory_lock_shared pg_try_advisory_xact_lock_shared phraseto_tsquery
+            pg_current_xact_id pg_database_size pg_notify
+            pg_try_advisory_lock_shared pg_try_advisory_xact_lock_shared phraseto_tsquery
             plainto_tsquery quote_nullable regexp_count regexp_instr regexp_like regexp_matches regexp_substr
             set_bit set_byte setseed sha224 sha384 sha512 sind sinh statement_timestamp stddev stddev_pop stddev_samp tand
             tanh timeofday to_ascii to_date to_hex to_number to_tsquery to_tsvector trim_array txid_current unistr

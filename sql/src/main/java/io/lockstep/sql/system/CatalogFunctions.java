@@ -106,7 +106,6 @@ final class CatalogFunctions {
                                 .map(oid -> formatType(namespace, (Long) oid, -1))
                                 .collect(Collectors.joining(", ")));
         // Sizes are not tracked per relation, so the size column of psql's listings is null.
-        functions.put("pg_table_size", (_, _) -> null);
         functions.put("pg_size_pretty", (_, arguments) -> formatSize((Long) arguments[0]));
         functions.put("pg_get_serial_sequence", CatalogFunctions::getSerialSequence);
         functions.put(

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Grants on relations, and the defaults of a user's sessions. */
 final class GrantIT extends TwoSessionFixture {
@@ -158,6 +159,27 @@ final class GrantIT extends TwoSessionFixture {
             assertThat(intern.query("SELECT pg_terminate_backend(" + otherId + ")"))
                     .isEqualTo("t");
             other.assertFails("57P01", "SELECT pg_sleep(60)");
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void hidesErrorsThatCanQuoteARow() throws Exception {
+        String readError = "SELECT max(read_error) FROM lockstep.view_builds WHERE view_name = 'quotients'";
+        first.execute(
+                "CREATE USER observer PASSWORD 'right'",
+                "CREATE TABLE divisors (n int PRIMARY KEY)",
+                "CREATE MATERIALIZED VIEW quotients AS SELECT n FROM divisors WHERE 10 / n > 0",
+                "INSERT INTO divisors VALUES (0)");
+        try (SqlSession observer = connectAs("observer")) {
+            while (!first.query(readError).startsWith("an expression")) {
+                Thread.sleep(20);
+            }
+            assertThat(observer.query(readError)).isEqualTo("<insufficient privilege>");
+            first.execute("GRANT READ TO observer");
+            assertThat(observer.query(readError)).isEqualTo("an expression fails for some rows");
+        } finally {
+            first.execute("DROP TABLE divisors CASCADE");
         }
     }
 

@@ -57,6 +57,24 @@ final class ActivitySimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void estimatesTheSizesOfTablesAndIndexes() {
+        operator.execute(
+                "CREATE TABLE notes (id int PRIMARY KEY, body text)",
+                "CREATE INDEX notes_by_body ON notes (id, body)",
+                "CREATE TABLE drafts (id int PRIMARY KEY)",
+                "SET lockstep.atomicity = 'per_key'",
+                "INSERT INTO notes SELECT n, repeat('x', 1000) FROM generate_series(1, 100) n");
+        runForSeconds(1);
+
+        assertThat(waiter.execute("""
+                SELECT relname, pg_table_size(oid) / 100000, pg_indexes_size(oid) / 100000, pg_total_relation_size(oid) / 100000
+                FROM pg_class WHERE relname IN ('notes', 'notes_by_body', 'drafts') ORDER BY 1""")).isEqualTo("drafts,0,0,0;notes,1,1,2;notes_by_body,1,0,1");
+        assertThat(waiter.execute("SELECT pg_relation_size(0) IS NULL")).isEqualTo("t");
+        operator.execute("TRUNCATE notes");
+        assertThat(operator.execute("SELECT pg_total_relation_size('notes')")).isEqualTo("0");
+    }
+
+    @Test
     void cancelsEveryStatementThatAQuerySelects() {
         holder.sendQuery("SELECT pg_sleep(1000)");
         waiter.sendQuery("SELECT pg_sleep(2000)");
