@@ -55,6 +55,20 @@ class CutChainTest {
         assertThat(countCutsInLoadedSecond(cluster)).isBetween(250L, 360L);
     }
 
+    @Test
+    void cutRateIsKeptWhileCutsCommitSlowly() {
+        ControllerCluster cluster = new ControllerCluster(2, 3);
+        Simulation simulation = cluster.simulation;
+        simulation.network().setInterceptor((sender, destination, message) -> {
+            simulation.schedule(
+                    Duration.ofMillis(15).toNanos(), () -> simulation.network().deliver(sender, destination, message));
+            return null;
+        });
+        countCutsInLoadedSecond(cluster);
+
+        assertThat(countCutsInLoadedSecond(cluster)).isBetween(250L, 360L);
+    }
+
     private static long countCutsInLoadedSecond(ControllerCluster cluster) {
         long firstNumber = cluster.getLatestCut().number();
         for (int i = 0; i < 10_000; i++) {

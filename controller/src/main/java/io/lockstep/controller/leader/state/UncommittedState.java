@@ -21,8 +21,8 @@ import java.util.function.Consumer;
  * entry. Nothing read from here may leave the node before {@link #runAfterCommit} allows it.
  */
 public final class UncommittedState {
-    /** On a slow disk, further cuts would only queue behind these and then arrive together. */
-    private static final int MAX_UNCOMMITTED_ENTRIES = 2;
+    /** Keeps the cut interval while slow voters take 50 to 100 ms to commit, and bounds the cuts that follow a longer stall. */
+    private static final int MAX_UNCOMMITTED_ENTRIES = 16;
 
     private final EventLoop loop;
     private final ReplicationHost replication;
