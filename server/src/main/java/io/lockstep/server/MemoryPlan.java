@@ -27,6 +27,9 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
     /** Otherwise malloc keeps over 100 MB that RocksDB and the compiler have freed, which a small node cannot spare. */
     private static final String TRIM_OPTION = "-XX:TrimNativeHeapInterval=2000";
 
+    /** Beyond this size, a node with views gives them three quarters of what would go to pools that do not cache data. */
+    private static final long MAX_PROPORTIONAL_PROCESS_BYTES = 8L << 30;
+
     /** The memory pools of a node. Metrics and error messages name them in lower case. */
     public enum Pool {
         COMPUTATIONS(null),
@@ -56,20 +59,39 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
         }
     }
 
-    /** Divides {@code totalBytes} between the views, which are in native memory, and the heap. */
-    public record Shares(long totalBytes, List<Role> roles) {
+    /**
+     * Divides {@code totalBytes} between the views, which are in native memory, and the heap.
+     *
+     * @param dataBytes sizes the caches of shards, projectors and the log, which gain from any amount of memory
+     * @param workBytes sizes all other pools, whose need follows the requests. The views get what they leave.
+     */
+    public record Shares(long totalBytes, long dataBytes, long workBytes, List<Role> roles) {
+        /** What the views' surplus sets aside on the heap, for the metadata of cached and evicted blocks. */
+        private static final int SURPLUS_BYTES_PER_METADATA_BYTE = 8;
+
+        /** Sizes everything in proportion to {@code totalBytes}. */
+        public Shares(long totalBytes, List<Role> roles) {
+            this(totalBytes, totalBytes, totalBytes, roles);
+        }
+
         /** Returns what {@code role} may keep. The rest is for the shared log, the audit, the reserve and the collector. */
         public long getBudget(Role role) {
             int totalWeight = Stream.concat(roles.stream(), Stream.of(role, Role.GATEWAY))
                     .distinct()
                     .mapToInt(Shares::getWeight)
                     .sum();
+            long baseBytes = role == Role.SHARD || role == Role.PROJECTOR ? dataBytes : workBytes;
             // Views need no room for the collector.
-            return totalBytes * (roles.contains(Role.VIEW) ? 67 : 60) / 100 * getWeight(role) / totalWeight;
+            return baseBytes * (roles.contains(Role.VIEW) ? 67 : 60) / 100 * getWeight(role) / totalWeight;
         }
 
         public long heapBytes() {
             return totalBytes - (roles.contains(Role.VIEW) ? viewCacheBytes() : 0);
+        }
+
+        /** Returns the heap of a node of {@link #workBytes}, by which the pools of requests and the socket buffers are sized. */
+        public long workHeapBytes() {
+            return getWorkShares().heapBytes();
         }
 
         /** Returns the part of the view role's budget for frames, checkpoints and wide reads, which are on the heap. */
@@ -78,21 +100,32 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
             return Math.min(Math.clamp(budgetBytes / 8, 64L << 20, 1L << 30), budgetBytes / 4);
         }
 
-        /** Returns the views' native memory. On a small node, up to a third of it goes to the reserve instead. */
+        /** Returns the views' native memory. */
         public long viewCacheBytes() {
-            long cacheBytes = getBudget(Role.VIEW) - viewHeapBytes();
-            long unassignedBytes = totalBytes - cacheBytes - assignedHeapBytes();
-            return cacheBytes - Math.clamp(TARGET_UNASSIGNED_BYTES - unassignedBytes, 0, cacheBytes / 3);
+            return getWorkShares().computeProportionalCacheBytes() + computeSurplusBytes() - addCollectorRoom(viewMetadataBytes());
+        }
+
+        /** Returns the heap for the metadata of blocks. Any more is subtracted from {@link #viewCacheBytes}. */
+        public long viewMetadataBytes() {
+            return computeSurplusBytes() / SURPLUS_BYTES_PER_METADATA_BYTE;
+        }
+
+        /** Returns the most that directories and the metadata of blocks may take. The metadata may use the reserve too. */
+        public long viewUnevictableBytes() {
+            Shares proportional = new Shares(dataBytes, roles);
+            return (proportional.viewCacheBytes() + proportional.viewHeapBytes()) * 2 / 5;
         }
 
         /** Returns the heap that the roles, the shared log and the audit may keep for their caches and queues. */
         public long assignedHeapBytes() {
-            return replicationBytes()
-                    + auditBytes()
-                    + Stream.concat(roles.stream(), Stream.of(Role.GATEWAY))
-                            .distinct()
-                            .mapToLong(role -> role == Role.VIEW ? viewHeapBytes() : getBudget(role))
-                            .sum();
+            return replicationBytes() + auditBytes() + viewMetadataBytes() + sumRoleHeapBytes();
+        }
+
+        private long sumRoleHeapBytes() {
+            return Stream.concat(roles.stream(), Stream.of(Role.GATEWAY))
+                    .distinct()
+                    .mapToLong(role -> role == Role.VIEW ? viewHeapBytes() : getBudget(role))
+                    .sum();
         }
 
         /**
@@ -110,19 +143,19 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
 
         /** Returns the part of the heap for the shared log's cache and index. */
         public long replicationBytes() {
-            return totalBytes * 6 / 100;
+            return (roles.contains(Role.SHARD) ? dataBytes : workBytes) * 6 / 100;
         }
 
         public long auditBytes() {
-            return totalBytes * 7 / 100;
+            return workBytes * 7 / 100;
         }
 
         public long getCapacityBytes(Pool pool) {
             return switch (pool) {
-                case SESSIONS -> Math.max(heapBytes() / 6, 32L << 20);
-                case WIDE_ROWS -> Math.max(heapBytes() / 9, 16L << 20);
-                case COMPUTATIONS -> Math.min(heapBytes() * 2 / 9, reserveBytes());
-                case LARGE_ARRAYS, OPEN_TRANSACTIONS, WRITE_SETS -> heapBytes() / 5;
+                case SESSIONS -> Math.max(workHeapBytes() / 6, 32L << 20);
+                case WIDE_ROWS -> Math.max(workHeapBytes() / 9, 16L << 20);
+                case COMPUTATIONS -> Math.min(workHeapBytes() * 2 / 9, reserveBytes());
+                case LARGE_ARRAYS, OPEN_TRANSACTIONS, WRITE_SETS -> workHeapBytes() / 5;
                 case PROJECTOR_CUTS -> getBudget(Role.PROJECTOR) / 4;
                 case PROJECTOR_SCAN_PAGES -> getBudget(Role.PROJECTOR) / 8;
                 case PROJECTOR_ENTRIES, PROJECTOR_MERGED_CHANGES, PROJECTOR_SPILLED_PAGES, PROJECTOR_WIDE_SCAN_PAGES ->
@@ -131,6 +164,29 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
                 case QUERY_OPERATORS -> getBudget(Role.GATEWAY) / 2;
             };
         }
+
+        private Shares getWorkShares() {
+            return new Shares(workBytes, roles);
+        }
+
+        /** On a small node, up to a third of the views' native memory goes to the reserve instead. */
+        private long computeProportionalCacheBytes() {
+            long cacheBytes = getBudget(Role.VIEW) - viewHeapBytes();
+            long unassignedBytes = totalBytes - cacheBytes - assignedHeapBytes();
+            return cacheBytes - Math.clamp(TARGET_UNASSIGNED_BYTES - unassignedBytes, 0, cacheBytes / 3);
+        }
+
+        /** Returns what is left beyond {@link #workBytes} once the other caches have grown. */
+        private long computeSurplusBytes() {
+            Shares work = getWorkShares();
+            long grownBytes =
+                    replicationBytes() + sumRoleHeapBytes() - work.replicationBytes() - work.sumRoleHeapBytes();
+            return totalBytes - workBytes - addCollectorRoom(grownBytes);
+        }
+
+        private static long addCollectorRoom(long liveBytes) {
+ return liveBytes * 4 / 3;
+ }
 
         private static int getWeight(Role role) {
             return switch (role) {
@@ -149,12 +205,18 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
     }
 
     public Shares shares() {
-        return new Shares(computeShare(roles.contains(Role.VIEW) ? 76 : 70), roles);
+        if (!roles.contains(Role.VIEW)) {
+            return new Shares(computeShare(processBytes, 70), roles);
+        }
+        long dataBytes = computeShare(processBytes, 76);
+        long savedBytes = computeStateStoreBytes(processBytes) - stateStoreBytes();
+        return new Shares(dataBytes + savedBytes, dataBytes, computeShare(getWorkProcessBytes(), 76), roles);
     }
 
     public long stateStoreBytes() {
-        // G1 keeps its own tables outside the heap.
-        return computeShare(usesZgc() ? 13 : 8);
+        boolean storesData = roles.contains(Role.SHARD) || roles.contains(Role.PROJECTOR);
+        return computeStateStoreBytes(
+                storesData ? processBytes : Math.min(processBytes, MAX_PROPORTIONAL_PROCESS_BYTES));
     }
 
     public List<String> toJvmOptions() {
@@ -172,8 +234,17 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
         return processBytes >= MIN_ZGC_PROCESS_BYTES;
     }
 
-    private long computeShare(int percent) {
-        long overheadBytes = Math.clamp(processBytes / 4, MIN_JVM_OVERHEAD_BYTES, MAX_JVM_OVERHEAD_BYTES);
-        return (processBytes - overheadBytes) * percent / 100;
+    private long getWorkProcessBytes() {
+        return processBytes - Math.max(0, processBytes - MAX_PROPORTIONAL_PROCESS_BYTES) * 3 / 4;
+    }
+
+    private long computeStateStoreBytes(long scaledProcessBytes) {
+        // G1 keeps its own tables outside the heap.
+        return computeShare(scaledProcessBytes, usesZgc() ? 13 : 8);
+    }
+
+    private static long computeShare(long scaledProcessBytes, int percent) {
+        long overheadBytes = Math.clamp(scaledProcessBytes / 4, MIN_JVM_OVERHEAD_BYTES, MAX_JVM_OVERHEAD_BYTES);
+        return (scaledProcessBytes - overheadBytes) * percent / 100;
     }
 }

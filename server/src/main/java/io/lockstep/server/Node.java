@@ -23,6 +23,7 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.shard.leader.LeaderMemory;
 import io.lockstep.storage.StateStoreFactory;
 import io.lockstep.view.ViewHost;
+import io.lockstep.view.memory.ViewMemory;
 import java.io.IOException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -172,8 +173,11 @@ public final class Node {
                 cluster,
                 reporter,
                 admission,
-                config.memory().viewCacheBytes(),
-                config.memory().viewHeapBytes(),
+                new ViewMemory(
+                        config.memory().viewCacheBytes(),
+                        config.memory().viewHeapBytes(),
+                        config.memory().viewMetadataBytes(),
+                        config.memory().viewUnevictableBytes()),
                 config.tuning());
         reporter.addRecoveryCondition(views::isCaughtUp);
         return views;

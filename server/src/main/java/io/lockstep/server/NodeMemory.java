@@ -28,7 +28,7 @@ final class NodeMemory {
 
     /** Returns the pool for direct buffers of client sockets. The JVM limits all direct buffers to the size of the heap. */
     MemoryPool createSocketOutputPool() {
-        return new MemoryPool("socket_output", shares.heapBytes() / 4).registerMetrics(metrics);
+        return new MemoryPool("socket_output", shares.workHeapBytes() / 4).registerMetrics(metrics);
     }
 
     MemoryPool createPool(MemoryPlan.Pool pool) {

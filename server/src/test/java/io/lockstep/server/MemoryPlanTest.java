@@ -30,6 +30,33 @@ class MemoryPlanTest {
                 .isGreaterThan(2L * PgConnection.MAX_MESSAGE_BYTES);
     }
 
+    @Test
+    void viewsGetAGrowingShareOfALargeNode() {
+        MemoryPlan.Shares allRoles = new MemoryPlan(32L << 30, List.of(Role.values())).shares();
+        MemoryPlan.Shares dedicated = new MemoryPlan(32L << 30, List.of(Role.VIEW)).shares();
+
+        assertThat(allRoles.viewCacheBytes()).isGreaterThan((32L << 30) / 3);
+        assertThat(dedicated.viewCacheBytes()).isGreaterThan((32L << 30) * 55 / 100);
+    }
+
+    /** Otherwise data that an earlier release could hold would no longer open. */
+    @Test
+    void noCacheOrLimitOfDataIsBelowItsProportionalSize() {
+        for (Set<Role> roles : Sets.powerSet(EnumSet.allOf(Role.class))) {
+            for (long gibibytes : List.of(8L, 9L, 16L, 32L, 256L)) {
+                MemoryPlan.Shares shares = new MemoryPlan(gibibytes << 30, List.copyOf(roles)).shares();
+                MemoryPlan.Shares proportional = new MemoryPlan.Shares(shares.dataBytes(), shares.roles());
+
+                assertThat(shares.getBudget(Role.SHARD)).isEqualTo(proportional.getBudget(Role.SHARD));
+                assertThat(shares.getBudget(Role.PROJECTOR)).isEqualTo(proportional.getBudget(Role.PROJECTOR));
+                assertThat(shares.viewCacheBytes()).isGreaterThanOrEqualTo(proportional.viewCacheBytes());
+                assertThat(shares.viewUnevictableBytes())
+                        .as("%s", shares)
+                        .isGreaterThanOrEqualTo(proportional.viewUnevictableBytes());
+            }
+        }
+    }
+
     private static void assertSharesAddUp(MemoryPlan plan) {
         MemoryPlan.Shares shares = plan.shares();
         long viewBytes = plan.roles().contains(Role.VIEW) ? shares.viewCacheBytes() : 0;

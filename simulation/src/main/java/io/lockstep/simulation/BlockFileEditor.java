@@ -1,5 +1,7 @@
 package io.lockstep.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.DiskFile;
 import io.lockstep.runtime.codec.ByteReader;
@@ -10,9 +12,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import net.jpountz.lz4.LZ4Factory;
 
 /** Plants silent faults in the files of block stores: it changes blocks in place, and keeps their checksums valid. */
 public final class BlockFileEditor {
+    /** {@code uncompressedLength} is 0 if the block is not compressed. */
+    private record IndexEntry(int endOffset, int uncompressedLength) {}
+
     private BlockFileEditor() {}
 
     /**
@@ -38,10 +44,11 @@ public final class BlockFileEditor {
         file.read(0, content);
         boolean hasChanged = false;
         int startOffset = 0;
-        for (int endOffset : listRecordEnds(content, fileNumber)) {
+        for (IndexEntry entry : readIndex(content, fileNumber)) {
+            int endOffset = entry.endOffset();
             int checksumOffset = endOffset - Integer.BYTES;
             byte[] block = Arrays.copyOfRange(content.array(), startOffset, checksumOffset);
-            byte[] edited = edit.apply(block.clone());
+            byte[] edited = entry.uncompressedLength() == 0 ? edit.apply(block.clone()) : editCompressed(block, entry.uncompressedLength(), edit);
             hasChanged |= !Arrays.equals(block, edited);
             content.put(startOffset, edited);
             content.putInt(checksumOffset, content.getInt(checksumOffset) ^ computeCrc(block) ^ computeCrc(edited));
@@ -52,8 +59,21 @@ public final class BlockFileEditor {
         return hasChanged;
     }
 
+    /** A running node knows the size of each record, so this compresses harder than it does, and pads the result. */
+    private static byte[] editCompressed(byte[] stored, int length, UnaryOperator<byte[]> edit) {
+        LZ4Factory lz4 = LZ4Factory.safeInstance();
+        byte[] block = lz4.fastDecompressor().decompress(stored, length);
+        byte[] edited = edit.apply(block.clone());
+        if (Arrays.equals(block, edited)) {
+            return stored;
+        }
+        byte[] compressed = lz4.highCompressor().compress(edited);
+        checkState(compressed.length <= stored.length, "the edited block needs %s bytes instead of %s", compressed.length, stored.length);
+        return Arrays.copyOf(compressed, stored.length);
+    }
+
     /** Returns none for a file that was still being written. */
-    private static List<Integer> listRecordEnds(ByteBuffer content, long fileNumber) {
+    private static List<IndexEntry> readIndex(ByteBuffer content, long fileNumber) {
         int checksumOffset = content.capacity() - 2 * Integer.BYTES;
         int indexOffset = checksumOffset < 0 ? 0 : content.getInt(checksumOffset + Integer.BYTES);
         if (indexOffset <= 0 || indexOffset > checksumOffset) {
@@ -64,14 +84,14 @@ public final class BlockFileEditor {
         if (content.getInt(checksumOffset) != (computeCrc(encodedIndex) ^ Long.hashCode(fileNumber))) {
             return List.of();
         }
-        List<Integer> endOffsets = new ArrayList<>();
+        List<IndexEntry> entries = new ArrayList<>();
         ByteReader index = new ByteReader(encodedIndex);
         index.readLong();
         while (index.hasRemaining()) {
             index.readVarInt();
-            endOffsets.add(index.readVarInt());
+            entries.add(new IndexEntry(index.readVarInt(), index.readVarInt()));
         }
-        return endOffsets;
+        return entries;
     }
 
     private static int computeCrc(byte[] bytes) {

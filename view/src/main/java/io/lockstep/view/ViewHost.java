@@ -12,6 +12,7 @@ import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.TuningConfig;
 import io.lockstep.view.memory.ViewHeap;
+import io.lockstep.view.memory.ViewMemory;
 import io.lockstep.view.read.ReadService;
 import io.lockstep.view.replica.MemoryBudget;
 import org.jspecify.annotations.Nullable;
@@ -21,18 +22,17 @@ public final class ViewHost implements LocalViews {
     private final ReadService readService;
     private volatile @Nullable ViewWriter writer;
 
-    /** Starts the replicas that are placed on this node, with {@code cacheBytes} of native memory for their blocks. */
+    /** Starts the replicas that are placed on this node. */
     public ViewHost(
             NodeRuntime runtime,
             ClusterView cluster,
             StatusReporter reporter,
             ReplicaAdmission admission,
-            long cacheBytes,
-            long heapBytes,
+            ViewMemory sizes,
             TuningConfig tuning) {
         EventLoop loop = runtime.loop(Service.VIEW.lane());
-        var memory = new MemoryBudget(cacheBytes, heapBytes);
-        var heap = new ViewHeap(heapBytes, runtime);
+        var memory = new MemoryBudget(sizes);
+        var heap = new ViewHeap(sizes.heapBytes(), runtime);
         var published = new PublishedReplicas(
                 heap.offeredBlocks,
                 (tables, cause) -> loop.execute(() -> requireNonNull(writer).onCorruption(tables, cause)));

@@ -34,6 +34,7 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.view.memory.ViewMemory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -98,7 +99,12 @@ public final class SimulatedViews {
         NodeRuntime runtime = simulation.node(nodeId).start();
         progressSources.put(nodeId, List::of);
         var host = new ViewHost(
-                runtime, cluster, createReporter(nodeId), admission, cacheBytes, HEAP_BYTES, TuningConfig.DEFAULT);
+                runtime,
+                cluster,
+                createReporter(nodeId),
+                admission,
+                new ViewMemory(cacheBytes, HEAP_BYTES, 0, (cacheBytes + HEAP_BYTES) * 2 / 5),
+                TuningConfig.DEFAULT);
         hosts.put(nodeId, host);
         clients.put(nodeId, new RoutingViewClient(runtime, 0, cluster, host));
     }

@@ -1,5 +1,9 @@
 package io.lockstep.storage.block;
 
+import io.lockstep.runtime.codec.ByteWriter;
+import java.nio.ByteBuffer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -116,6 +120,57 @@ class BlockStoreTest {
     }
 
     @Test
+    void compressesColdBlocksAndThoseThatCompactionMoves() throws IOException {
+        store.clear();
+        usedBlocks.clear();
+        for (int length : List.of(0, 511, 512, 3000, 3001, 65_535, 65_536)) {
+            usedBlocks.put(nextId++, "order placed; ".repeat(5000).substring(0, length).getBytes(UTF_8));
+        }
+        long hotId = nextId - 2;
+        long[] ids = Longs.toArray(usedBlocks.keySet());
+        BlockContents contents = new BlockContents() {
+            @Override
+            public void appendBlock(long id, ByteWriter output) {
+                output.writeBytes(requireNonNull(usedBlocks.get(id)));
+            }
+
+            @Override
+            public boolean isCold(long id) {
+                return id != hotId;
+            }
+        };
+
+        runWrite(new BlockWrite(store, ids, contents, new long[] {hotId}));
+        assertThat(disk.usedBytes()).isBetween(511L + 65_535 + 65_536, 511L + 65_535 + 65_536 + 500);
+        assertReadsUsedBlocksAfterRecovery();
+
+        usedBlocks.pollLastEntry();
+        compactStore();
+        assertThat(disk.usedBytes()).isLessThan(1500);
+        assertReadsUsedBlocksAfterRecovery();
+    }
+
+    @Test
+    void readsAFileOfAnEarlierRelease() throws IOException {
+        store.clear();
+        ByteWriter content = new ByteWriter();
+        content.writeLong(42);
+        BlockFile.finishRecord(content, 7, 0);
+        int indexOffset = content.size();
+        content.writeLong(7);
+        content.writeVarInt(0);
+        content.writeVarInt(indexOffset);
+        BlockFile.finishRecord(content, 3, indexOffset);
+        content.writeInt(indexOffset);
+        disk.open(BlockFile.getPath(DIRECTORY, 3)).write(0, ByteBuffer.wrap(content.toByteArray()));
+
+        BlockFile file = BlockFile.open(disk, DIRECTORY, 3);
+
+        assertThat(file.readBlock(7)).isEqualTo(Longs.toByteArray(42));
+        assertThat(file.getBlockLength(7)).isEqualTo(Long.BYTES);
+    }
+
+    @Test
     void detectsCorruptionOfAnyByte() throws IOException {
         store.clear();
         long[] ids = {1, 2, 3};
@@ -152,6 +207,15 @@ class BlockStoreTest {
                 store, ids, (id, output) -> output.writeBytes(requireNonNull(usedBlocks.get(id))), new long[] {
                     nextId - 1
                 });
+    }
+
+    private void assertReadsUsedBlocksAfterRecovery() throws IOException {
+        store.recover();
+        for (Map.Entry<Long, byte[]> block : usedBlocks.entrySet()) {
+            assertThat(store.findBlock(block.getKey())).isEqualTo(block.getValue());
+            assertThat(store.findCachedBlock(block.getKey())).isIn(null, block.getValue());
+            assertThat(store.getBlockLength(block.getKey())).isEqualTo(block.getValue().length);
+        }
     }
 
     private void compactStore() throws IOException {

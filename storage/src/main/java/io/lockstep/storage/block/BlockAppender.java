@@ -37,7 +37,7 @@ public final class BlockAppender {
         this.fileNumbers = fileNumbers;
     }
 
-    /** Adds a block, which reaches the device with the next {@link #sync}, and returns its length. Ids must ascend. */
+    /** Adds a block, which reaches the device with the next {@link #sync}, and returns its uncompressed length. Ids must ascend. */
     public int append(long id, BlockContents contents) throws IOException {
         checkArgument(id > lastId, "block id %s does not follow %s", id, lastId);
         if (getFileBytes() >= maxFileBytes || id - firstId >= Integer.MAX_VALUE) {
@@ -47,15 +47,17 @@ public final class BlockAppender {
             fileNumber = fileNumbers.getAsLong();
             file = disk.open(BlockFile.getPath(directory, fileNumber));
             firstId = id;
-            index.writeLong(id);
+            index.writeLong(~id);
         }
         lastId = id;
         int start = unwritten.size();
         contents.appendBlock(id, unwritten);
         int length = unwritten.size() - start;
+        boolean isCompressed = contents.isCold(id) && BlockCompression.tryCompress(unwritten, start);
         BlockFile.finishRecord(unwritten, id, start);
         index.writeVarLong(id - firstId);
         index.writeVarInt(getFileBytes());
+        index.writeVarInt(isCompressed ? length : 0);
         if (unwritten.size() >= MAX_UNWRITTEN_BYTES) {
             writeBuffer(file);
         }

@@ -7,4 +7,9 @@ import io.lockstep.runtime.codec.ByteWriter;
 public interface BlockContents {
 
     void appendBlock(long id, ByteWriter output);
+
+    /** Returns false for a block that is likely to be replaced soon, and so is not worth compressing. */
+    default boolean isCold(long id) {
+        return true;
+    }
 }

@@ -1,10 +1,13 @@
 package io.lockstep.storage.block;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.DiskFile;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Checksums;
+import it.unimi.dsi.fastutil.chars.CharArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -18,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * file     record for each block, index record, int offset of the index record
  * record   content, int CRC-32C of the content XOR the hash of the id (of the file number, for the index)
- * index    long first id, then for each block: varint distance from the first id, varint end offset of its record
+ * index    long complement of the first id, then for each block: varint distance from the first id, varint end offset of
+ *          its record, varint length after decompression or 0 if the content is not compressed
  * </pre>
+ *
+ * Earlier releases compressed no block. Their index has the first id itself, which is not negative, and no lengths.
  */
 final class BlockFile {
     static final String NAME_PREFIX = "blocks-";
@@ -30,6 +36,10 @@ final class BlockFile {
     private final long firstId;
     private final int[] idDistances;
     private final int[] endOffsets;
+
+    /** For each block up to the last compressed one, its length after decompression, or 0. */
+    private final char[] uncompressedLengths;
+
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
     private BlockFile(DiskFile file, String path, long number) throws IOException {
@@ -37,13 +47,21 @@ final class BlockFile {
         this.path = path;
         this.number = number;
         ByteReader index = new ByteReader(readIndex());
-        firstId = index.readLong();
+        long header = index.readLong();
+        boolean hasLengths = header < 0;
+        firstId = hasLengths ? ~header : header;
+        CharArrayList lengths = new CharArrayList();
         IntStream.Builder distances = IntStream.builder();
         IntStream.Builder offsets = IntStream.builder();
         while (index.hasRemaining()) {
             distances.add(index.readVarInt());
             offsets.add(index.readVarInt());
+            lengths.add(hasLengths ? (char) index.readVarInt() : 0);
         }
+        while (!lengths.isEmpty() && lengths.topChar() == 0) {
+            lengths.popChar();
+        }
+        uncompressedLengths = lengths.toCharArray();
         idDistances = distances.build().toArray();
         endOffsets = offsets.build().toArray();
     }
@@ -105,13 +123,21 @@ final class BlockFile {
      */
     byte @Nullable [] readBlock(long id) throws IOException {
         int index = findIndex(id);
-        return index < 0 ? null : readRecord(id, getStartOffset(index), endOffsets[index]);
+        if (index < 0) {
+            return null;
+        }
+        byte[] record = new byte[endOffsets[index] - getStartOffset(index)];
+        file.read(getStartOffset(index), ByteBuffer.wrap(record));
+        checkIntact(hasValidChecksum(id, record, 0, record.length), getStartOffset(index));
+        return extractBlock(index, record);
     }
 
     /** Appends block {@code id} to {@code output}, or returns false if this file does not have it. */
     boolean tryAppendBlock(long id, ByteWriter output) throws IOException {
         int index = findIndex(id);
-        if (index >= 0) {
+        if (index >= 0 && isCompressed(index)) {
+            output.writeBytes(requireNonNull(readBlock(id)));
+        } else if (index >= 0) {
             appendRecord(id, getStartOffset(index), endOffsets[index], output);
         }
         return index >= 0;
@@ -126,13 +152,18 @@ final class BlockFile {
         byte[] record = new byte[endOffsets[index] - getStartOffset(index)];
         boolean isIntact =
                 file.tryReadCached(getStartOffset(index), record) && hasValidChecksum(id, record, 0, record.length);
-        return isIntact ? Arrays.copyOf(record, record.length - Integer.BYTES) : null;
+        return isIntact ? extractBlock(index, record) : null;
     }
 
-    /** Returns the length of block {@code id}, or 0 if this file does not have it. Does not block. */
+    /** Returns the uncompressed length of block {@code id}, or 0 if this file does not have it. Does not block. */
     int getBlockLength(long id) {
         int index = findIndex(id);
-        return index < 0 ? 0 : endOffsets[index] - getStartOffset(index) - Integer.BYTES;
+        if (index < 0) {
+            return 0;
+        }
+        return isCompressed(index)
+                ? uncompressedLengths[index]
+                : endOffsets[index] - getStartOffset(index) - Integer.BYTES;
     }
 
     void retain() {
@@ -150,6 +181,16 @@ final class BlockFile {
         return id > getLastId()
                 ? -1
                 : hasConsecutiveIds ? (int) (id - firstId) : Arrays.binarySearch(idDistances, (int) (id - firstId));
+    }
+
+    private boolean isCompressed(int index) {
+        return index < uncompressedLengths.length && uncompressedLengths[index] != 0;
+    }
+
+    private byte[] extractBlock(int index, byte[] intactRecord) {
+        return isCompressed(index)
+                ? BlockCompression.decompress(intactRecord, uncompressedLengths[index])
+                : Arrays.copyOf(intactRecord, intactRecord.length - Integer.BYTES);
     }
 
     private int getStartOffset(int index) {

@@ -3,6 +3,7 @@ package io.lockstep.view.durability;
 import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.block.BlockCompaction;
+import io.lockstep.storage.block.BlockContents;
 import io.lockstep.storage.block.BlockStore;
 import io.lockstep.storage.block.BlockWrite;
 import io.lockstep.view.table.BlockTable;
@@ -97,21 +98,36 @@ final class CheckpointWrite {
         return new BlockWrite(
                 store,
                 LongStream.range(captures.getFirst().firstDiskId(), endId).toArray(),
-                (id, output) -> {
-                    if (id < firstRootId) {
-                        appendCapturedBlock(id, output);
-                    } else {
-                        appendRootBlock(encoded, id, output);
+                new BlockContents() {
+                    @Override
+                    public void appendBlock(long id, ByteWriter output) {
+                        if (id < firstRootId) {
+                            appendCapturedBlock(id, output);
+                        } else {
+                            appendRootBlock(encoded, id, output);
+                        }
+                    }
+
+                    // A block that has changed since it was stored is compressed only if it lasts until a compaction.
+                    @Override
+                    public boolean isCold(long id) {
+                        BlockTable.Capture capture = captures.get(findCaptureIndex(id));
+                        return !capture.rewrittenIndexes().get((int) (id - capture.firstDiskId()));
                     }
                 },
                 rootIds);
     }
 
-    private void appendCapturedBlock(long diskId, ByteWriter output) {
+    private int findCaptureIndex(long diskId) {
         int index = captures.size() - 1;
         while (captures.get(index).firstDiskId() > diskId) {
             index--;
         }
+        return index;
+    }
+
+    private void appendCapturedBlock(long diskId, ByteWriter output) {
+        int index = findCaptureIndex(diskId);
         BlockTable.Capture capture = captures.get(index);
 
         capturedTables

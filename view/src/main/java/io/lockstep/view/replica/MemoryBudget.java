@@ -4,6 +4,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
+import io.lockstep.view.memory.ViewMemory;
 import io.lockstep.view.table.BlockTable;
 import io.lockstep.view.table.LookupTable;
 import io.lockstep.view.table.VersionedTable;
@@ -21,9 +22,6 @@ public final class MemoryBudget {
     private static final int MIN_SLAB_BYTES = 16 << 10;
     private static final int MAX_SLAB_BYTES = 32 << 20;
     private static final int SLABS_PER_BUDGET = 64;
-    /** The share of the cache and the heap together that directories and block metadata may take. */
-    private static final double MAX_UNEVICTABLE_SHARE = 0.4;
-
     private static final long MIN_UNEVICTABLE_LIMIT_BYTES = 4 << 20;
 
     private static final double EVICTION_THRESHOLD = 0.9;
@@ -41,16 +39,17 @@ public final class MemoryBudget {
     private final Arena arena;
     private final EpochReclaimer reclaimer;
     private final long maxUnevictableBytes;
+    private final long metadataBytes;
     private volatile long arenaLimit;
     /** The eviction rounds since the memory was last not exhausted. */
     private int exhaustedRoundCount;
 
     private int replicaCount = 1;
 
-    public MemoryBudget(long budgetBytes, long heapBytes) {
-        maxUnevictableBytes =
-                Math.max(MIN_UNEVICTABLE_LIMIT_BYTES, (long) (MAX_UNEVICTABLE_SHARE * (budgetBytes + heapBytes)));
-        this.budgetBytes = budgetBytes;
+    public MemoryBudget(ViewMemory sizes) {
+        maxUnevictableBytes = Math.max(MIN_UNEVICTABLE_LIMIT_BYTES, sizes.maxUnevictableBytes());
+        metadataBytes = sizes.metadataBytes();
+        budgetBytes = sizes.cacheBytes();
         arenaLimit = budgetBytes;
         arena = new Arena(
                 Math.clamp(Long.highestOneBit(budgetBytes / SLABS_PER_BUDGET), MIN_SLAB_BYTES, MAX_SLAB_BYTES),
@@ -96,12 +95,13 @@ public final class MemoryBudget {
         return exhaustedRoundCount > 0 && exhaustedRoundCount < EVICTION_ROUNDS_PER_PASS;
     }
 
-    /** Subtracts the metadata from the cache's limit, and fails a replica if too much cannot be evicted. */
+    /** Subtracts the metadata beyond its own budget from the cache's limit, and fails a replica if too much cannot be evicted. */
     public void onTick(List<ReplicaWriter> writers) {
         long indexBytes = sum(writers, BlockTable::getIndexBytes);
         long totalBytes =
                 writers.stream().mapToLong(MemoryBudget::getUnevictableBytes).sum();
-        arenaLimit = Math.max(budgetBytes / 4 + indexBytes, budgetBytes - (totalBytes - indexBytes));
+        arenaLimit = Math.max(
+                budgetBytes / 4 + indexBytes, budgetBytes - Math.max(0, totalBytes - indexBytes - metadataBytes));
         if (totalBytes > maxUnevictableBytes) {
             chooseReplicaToFail(writers, totalBytes - maxUnevictableBytes).fail(createOversizedError(totalBytes));
         }
