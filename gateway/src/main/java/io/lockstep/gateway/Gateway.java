@@ -6,6 +6,7 @@ import io.lockstep.gateway.frontend.ActivityService;
 import io.lockstep.gateway.frontend.ClientRegistry;
 import io.lockstep.gateway.frontend.LaneBackend;
 import io.lockstep.gateway.lane.CutWaiters;
+import io.lockstep.gateway.lane.ExportPins;
 import io.lockstep.gateway.lane.GatewayMemory;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.lane.Lane;
@@ -139,6 +140,7 @@ public final class Gateway {
     private Lane createLane(int lane) {
         EventLoop loop = runtime.loop(lane);
         ViewClient views = viewClients.apply(lane);
+        ShardScanner scanner = new ShardScanner(runtime, lane, cluster);
         return new Lane(
                 runtime,
                 lane,
@@ -146,7 +148,8 @@ public final class Gateway {
                 cluster,
                 new ControllerClient(runtime, lane, cluster),
                 shardClients.apply(lane),
-                new ShardScanner(runtime, lane, cluster),
+                scanner,
+                new ExportPins(loop, scanner),
                 views,
                 new AuditClient(runtime, lane, cluster),
                 new ActivityClient(runtime, lane, cluster),

@@ -48,7 +48,9 @@ public final class BlockFileEditor {
             int endOffset = entry.endOffset();
             int checksumOffset = endOffset - Integer.BYTES;
             byte[] block = Arrays.copyOfRange(content.array(), startOffset, checksumOffset);
-            byte[] edited = entry.uncompressedLength() == 0 ? edit.apply(block.clone()) : editCompressed(block, entry.uncompressedLength(), edit);
+            byte[] edited = entry.uncompressedLength() == 0
+                    ? edit.apply(block.clone())
+                    : editCompressed(block, entry.uncompressedLength(), edit);
             hasChanged |= !Arrays.equals(block, edited);
             content.put(startOffset, edited);
             content.putInt(checksumOffset, content.getInt(checksumOffset) ^ computeCrc(block) ^ computeCrc(edited));
@@ -68,7 +70,11 @@ public final class BlockFileEditor {
             return stored;
         }
         byte[] compressed = lz4.highCompressor().compress(edited);
-        checkState(compressed.length <= stored.length, "the edited block needs %s bytes instead of %s", compressed.length, stored.length);
+        checkState(
+                compressed.length <= stored.length,
+                "the edited block needs %s bytes instead of %s",
+                compressed.length,
+                stored.length);
         return Arrays.copyOf(compressed, stored.length);
     }
 

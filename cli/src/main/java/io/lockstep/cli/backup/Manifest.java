@@ -73,6 +73,9 @@ record Manifest(
     }
 
     void write(Path directory) throws IOException {
+        // A backup may have been interrupted here.
+        Files.deleteIfExists(directory.resolve(CHECKSUM_FILE_NAME));
+        Files.deleteIfExists(directory.resolve(FILE_NAME));
         StoredFile manifest = StoredFile.write(
                 directory,
                 FILE_NAME,

@@ -21,6 +21,7 @@ public record Lane(
         ControllerClient controller,
         ShardClient shards,
         ShardScanner scanner,
+        ExportPins exportPins,
         ViewClient views,
         AuditClient audits,
         ActivityClient activities,

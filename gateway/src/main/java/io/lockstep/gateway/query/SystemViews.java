@@ -78,6 +78,9 @@ public final class SystemViews {
                     "lockstep.catalog",
                     new Definition(parseColumns("cluster_id int8, definition bytea"), SystemViews::exportCatalog))
             .put(
+                    "lockstep.snapshot",
+                    new Definition(parseColumns("snapshot text, shard_count int4"), TableExport::exportSnapshot))
+            .put(
                     "lockstep.sequences",
                     new Definition(
                             parseColumns("sequence_name text, last_value int8, cluster_reset_count int8"),

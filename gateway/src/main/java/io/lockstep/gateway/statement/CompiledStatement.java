@@ -193,7 +193,7 @@ final class CompiledStatement {
     boolean onlyReadsRows() {
         Command.Query select = findQuery(command());
         return select == null
-                ? command() instanceof Command.Subscribe
+                ? command() instanceof Command.Subscribe || command() instanceof Command.Export
                 : select.lock() == null
                         && getQuery().readsStoredRows()
                         && !getQuery().hasSideEffects();
@@ -335,8 +335,12 @@ final class CompiledStatement {
                 getRequiredPrivilege(cursor.query().command());
             case Command.Explain explain
             when explain.executes() -> getRequiredPrivilege(explain.statement().command());
-            case Command.CopyTo _, Command.Subscribe _, Command.Explain _, Command.Execute _, SessionCommand _ ->
-                Privilege.READ;
+            case Command.CopyTo _,
+                    Command.Export _,
+                    Command.Subscribe _,
+                    Command.Explain _,
+                    Command.Execute _,
+                    SessionCommand _ -> Privilege.READ;
             case Command.DefineUser _ ->
                 Privilege.READ; // Users may change their own password; the rest is checked later.
             case Command.Write _ -> Privilege.WRITE;

@@ -6,6 +6,7 @@ import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.query.Explainer;
 import io.lockstep.gateway.query.RecoverableRead;
 import io.lockstep.gateway.query.StatementContext;
+import io.lockstep.gateway.query.TableExport;
 import io.lockstep.gateway.session.SchemaChanges;
 import io.lockstep.gateway.session.SchemaPublisher;
 import io.lockstep.gateway.session.Session;
@@ -396,6 +397,9 @@ public final class StatementExecutor {
                         LoopFuture.completedFuture(RowSource.of(Explainer.explain(session, explain.statement()))));
             case Command.Execute execute ->
                 bindArguments(execute, portal).thenCompose(target -> bindToCatalog(target, ResultCursor.ALL_ROWS));
+            case Command.Export export ->
+                Cursors.copyOut(
+                        session, portal, export.options(), TableExport.COLUMNS, TableExport.openRows(session, export));
             case Command.Subscribe subscribe -> Cursors.subscribe(session, portal, statement.catalog(), subscribe);
             // IF [NOT] EXISTS may have seen a change that other nodes lack, or have missed one that this node lacks.
             case Command.Ddl ddl

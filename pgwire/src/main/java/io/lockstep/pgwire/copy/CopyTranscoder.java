@@ -2,8 +2,11 @@ package io.lockstep.pgwire.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Ints;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableColumn;
+import io.lockstep.sql.executor.ColumnDecoder;
 import io.lockstep.sql.plan.CopyOptions;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.type.TextFormat;
@@ -24,6 +27,8 @@ public final class CopyTranscoder {
     private static final byte[] NULL_MARKER = TEXT_OPTIONS.nullString().getBytes(UTF_8);
 
     private final List<ResultColumn> columns;
+    private final int[] visibleColumns;
+    private final ColumnDecoder storedRowDecoder;
     private final CopyEncoder encoder;
     private final TextCopyDecoder decoder;
 
@@ -35,13 +40,25 @@ public final class CopyTranscoder {
                         column.name(),
                         (keepsStoredSpaces ? column.type().withPadding() : column.type()).withEnumAsText()))
                 .toList();
+        visibleColumns = Ints.toArray(table.getVisibleColumns());
+        storedRowDecoder = new ColumnDecoder(
+                table.getVisibleColumns(),
+                table.columns().stream().map(TableColumn::missingValue).toArray());
         encoder = new CopyEncoder(TEXT_OPTIONS, columns, ZoneOffset.UTC);
         decoder = new TextCopyDecoder(TEXT_OPTIONS, table.name(), columns, ZoneOffset.UTC);
     }
 
-    /** Appends the line of {@code packedRow}, which is the content of one CopyData message. */
-    public void writeText(byte[] packedRow, ByteWriter output) {
-        encoder.writeLine(output, RowCodec.decode(packedRow, Integer.BYTES, packedRow.length - Integer.BYTES));
+    /** Appends the line of {@code exportedRow}, which is the content of one CopyData message of a packed {@code EXPORT}. */
+    public void writeText(byte[] exportedRow, ByteWriter output) {
+        byte[] stored = (byte[]) RowCodec.decode(exportedRow, Integer.BYTES, exportedRow.length - Integer.BYTES)[0];
+        Object[] row = storedRowDecoder.decodeRow(stored, 0, stored.length);
+        encoder.writeLine(
+                output,
+                visibleColumns.length == row.length
+                        ? row
+                        : Arrays.stream(visibleColumns)
+                                .mapToObj(column -> row[column])
+                                .toArray());
     }
 
     /**

@@ -16,6 +16,7 @@ import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.ScanFragment;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.storage.RowCodec;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -81,6 +82,17 @@ public record TableScans(
                 : new ScanFragment.FirstRows(columns, path.needsSort() ? Long.MAX_VALUE : rowLimit);
         return new TableRowSource(
                 this, table, path, ScanFragment.create(table, path.residual(), reduction, context), decoder::decodeRow);
+    }
+
+    /** Opens all rows with {@code storageId}, each as one value with its stored bytes. They need no table definition. */
+    public RowSource openStoredBytes(int storageId) {
+        Table table = Table.of(storageId, "", List.of(), List.of());
+        return new TableRowSource(
+                this,
+                table,
+                AccessPath.analyze(List.of(), Expressions.TRUE, List.of()),
+                null,
+                (bytes, offset, length) -> new Object[] {Arrays.copyOfRange(bytes, offset, offset + length)});
     }
 
     /** Returns whether {@link #openOutputs} accepts {@code query}. */

@@ -1,18 +1,17 @@
 package io.lockstep.storage.block;
 
-import io.lockstep.runtime.codec.ByteWriter;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Longs;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.simulation.SimulatedDisk;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -124,7 +123,8 @@ class BlockStoreTest {
         store.clear();
         usedBlocks.clear();
         for (int length : List.of(0, 511, 512, 3000, 3001, 65_535, 65_536)) {
-            usedBlocks.put(nextId++, "order placed; ".repeat(5000).substring(0, length).getBytes(UTF_8));
+            usedBlocks.put(
+                    nextId++, "order placed; ".repeat(5000).substring(0, length).getBytes(UTF_8));
         }
         long hotId = nextId - 2;
         long[] ids = Longs.toArray(usedBlocks.keySet());

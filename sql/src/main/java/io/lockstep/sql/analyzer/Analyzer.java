@@ -87,6 +87,13 @@ public final class Analyzer {
                 BoundQuery query = bindResult(copy.query(), analysis);
                 yield BoundCommand.withoutRows(new Command.CopyTo(query.plan(), query.columns(), copy.options()));
             }
+            case Statement.Export export ->
+                BoundCommand.withoutRows(new Command.Export(
+                        export.storageId(),
+                        export.firstShardId(),
+                        export.lastShardId(),
+                        export.snapshot(),
+                        export.options()));
             case Statement.Subscribe subscribe -> {
                 int relationId = analysis.getRelations()
                         .getTableOrView(subscribe.relation())

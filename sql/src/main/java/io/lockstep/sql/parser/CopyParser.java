@@ -1,5 +1,6 @@
 package io.lockstep.sql.parser;
 
+import com.google.common.primitives.Ints;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.CopyOptions;
@@ -27,6 +28,9 @@ final class CopyParser {
             tokens.expect(")");
             return new Statement.Subscribe(relation, afterCut, parseStream(tokens, "to", "stdout"));
         }
+        if (tokens.accept("(", "export")) {
+            return parseExport(tokens);
+        }
         if (tokens.isAt("(")) {
             return new Statement.CopyTo(QueryConverter.parseSubquery(tokens), parseStream(tokens, "to", "stdout"));
         }
@@ -36,6 +40,19 @@ final class CopyParser {
                 ? new Statement.CopyFrom(relation, columns, parseStream(tokens, "from", "stdin"))
                 : new Statement.CopyTo(
                         QueryConverter.createTableQuery(relation, columns), parseStream(tokens, "to", "stdout"));
+    }
+
+    private static Statement parseExport(TokenCursor tokens) {
+        int storageId = Ints.saturatedCast(tokens.readInteger());
+        tokens.expect("shards");
+        int firstShardId = Ints.saturatedCast(tokens.readInteger());
+        tokens.expect("to");
+        int lastShardId = Ints.saturatedCast(tokens.readInteger());
+        tokens.expect("at");
+        String snapshot = tokens.readString();
+        tokens.expect(")");
+        return new Statement.Export(
+                storageId, firstShardId, lastShardId, snapshot, parseStream(tokens, "to", "stdout"));
     }
 
     private static CopyOptions parseStream(TokenCursor tokens, String direction, String stream) {

@@ -16,6 +16,7 @@ public sealed interface Command
                 Command.Write,
                 Command.CopyFrom,
                 Command.CopyTo,
+                Command.Export,
                 Command.Subscribe,
                 Command.Explain,
                 Command.DeclareCursor,
@@ -69,6 +70,10 @@ public sealed interface Command
     record CopyFrom(Write insert, List<ResultColumn> columns, CopyOptions options) implements Command {}
 
     record CopyTo(Plan plan, List<ResultColumn> columns, CopyOptions options) implements Command {}
+
+    /** {@code COPY (EXPORT storage_id SHARDS first TO last AT 'snapshot') TO STDOUT}, which returns stored rows for a backup. */
+    record Export(int storageId, int firstShardId, int lastShardId, String snapshot, CopyOptions options)
+            implements Command {}
 
     /** {@code COPY (SUBSCRIBE relation [AFTER cut]) TO STDOUT}. */
     record Subscribe(int relationId, @Nullable Long afterCut, CopyOptions options) implements Command {}

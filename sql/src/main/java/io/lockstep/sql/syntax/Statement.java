@@ -85,6 +85,14 @@ public sealed interface Statement {
         }
     }
 
+    record Export(int storageId, int firstShardId, int lastShardId, String snapshot, CopyOptions options)
+            implements Statement {
+        @Override
+        public String tag() {
+            return "COPY";
+        }
+    }
+
     record Subscribe(RelationName relation, @Nullable Long afterCut, CopyOptions options) implements Statement {
         @Override
         public String tag() {

@@ -14,14 +14,21 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupIT {
+    private static final String SUMMARIZE_ITEMS = "SELECT count(*), sum(id), min(label), max(label) FROM items";
+
     @TempDir
     Path directory;
 
@@ -77,6 +84,80 @@ class BackupIT {
                     .isEqualTo("late|{open}|Unpaid|3");
             assertThat(run("restore", target).output()).contains("needs an empty cluster");
         }
+    }
+
+    @Test
+    void resumesAtItsCutAndSurvivesTheLossOfANode() throws Exception {
+        try (TestCluster cluster = TestCluster.start("--shards", "8")) {
+            cluster.execute(
+                    "CREATE TABLE items (id bigint PRIMARY KEY, label text)",
+                    "SET lockstep.atomicity = 'per_key'",
+                    "INSERT INTO items SELECT n, repeat(md5(n::text), 10) FROM generate_series(1, 10000) n");
+            String expected = LatestRows.queryRow(cluster, SUMMARIZE_ITEMS);
+            killBackupBeforeShard(cluster, 4);
+            byte[] firstFile = Files.readAllBytes(directory.resolve("rows-000000.gz"));
+            Files.write(directory.resolve("rows-000001.gz"), new byte[] {1});
+            cluster.execute(
+                    "SET lockstep.atomicity = 'per_key'",
+                    "DELETE FROM items WHERE id % 2 = 0",
+                    "ALTER TABLE items DROP COLUMN label");
+            assertThat(run("backup", cluster).output()).contains("continue it with --resume");
+
+            List<String> exportedShards = resumeWhileANodeFails(cluster);
+
+            assertThat(exportedShards)
+                    .as("shards exported through the node that fails")
+                    .containsExactly("1", "4");
+            assertThat(directory.resolve("rows-000000.gz")).hasBinaryContent(firstFile);
+            assertThat(directory.toFile().list()).hasSize(8 + 3);
+            cluster.startStoppedNodes();
+            cluster.execute("DROP TABLE items");
+            run("restore", cluster).requireSuccess();
+            assertThat(LatestRows.queryRow(cluster, SUMMARIZE_ITEMS)).isEqualTo(expected);
+        }
+    }
+
+    private void killBackupBeforeShard(TestCluster cluster, int shardId) throws Exception {
+        CompletableFuture<Process> backup = new CompletableFuture<>();
+        try (StatementProxy proxy = new StatementProxy(cluster.getSqlPort(0), message -> {
+            if (message.contains(" SHARDS " + shardId + " TO ")) {
+                backup.join().destroyForcibly().onExit().join();
+            }
+        })) {
+            ProcessBuilder command = new ProcessBuilder(
+                    Commands.PROJECT_ROOT.resolve("bin/lockstep").toString(),
+                    "backup",
+                    "--jobs",
+                    "1",
+                    directory.toString());
+            command.environment().put("LOCKSTEP_SKIP_BUILD", "1");
+            command.environment().put("LOCKSTEP_URL", routeFirstHost(cluster.getUrl(0), cluster.getSqlPort(0), proxy));
+            backup.complete(command.redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                    .start());
+            assertThat(backup.join().waitFor()).isNotZero();
+        }
+    }
+
+    /** Returns the first shard of each export that node 2 was asked for. It fails at the second. */
+    private List<String> resumeWhileANodeFails(TestCluster cluster) throws IOException {
+        List<String> shardIds = new CopyOnWriteArrayList<>();
+        try (StatementProxy proxy = new StatementProxy(cluster.getSqlPort(2), message -> {
+            Matcher export = Pattern.compile(" SHARDS (\\d+) TO ").matcher(message);
+            if (export.find() && shardIds.add(export.group(1)) && shardIds.size() == 2) {
+                cluster.sendSignal(2, "KILL");
+                throw new SQLException("the node has failed");
+            }
+        })) {
+            String url = routeFirstHost(cluster.getUrl(2, 1), cluster.getSqlPort(2), proxy);
+            Commands.runLockstep("backup", "--url", url, "--jobs", "1", "--resume", directory.toString())
+                    .requireSuccess();
+        }
+        return shardIds;
+    }
+
+    private static String routeFirstHost(String url, int nodePort, StatementProxy proxy) {
+        return url.replace(":" + nodePort, ":" + proxy.getPort()) + "?sslmode=disable";
     }
 
     private static void createSchema(TestCluster cluster) throws SQLException {

@@ -416,7 +416,7 @@ class BackupRoundTripIT {
 
     @Test
     void namesFilesWithAsciiDigitsInEveryLocale() throws Exception {
-        source.execute("CREATE TABLE items (id int PRIMARY KEY)");
+        source.execute("CREATE TABLE items (id int PRIMARY KEY)", "INSERT INTO items VALUES (1)");
         ProcessBuilder backup = new ProcessBuilder(
                 Commands.PROJECT_ROOT.resolve("bin/lockstep").toString(),
                 "backup",

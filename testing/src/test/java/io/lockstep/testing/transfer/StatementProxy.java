@@ -10,38 +10,48 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 
-/** Forwards one unencrypted connection to a node, and lets a test act before each message of the client. */
+/** Forwards unencrypted connections to a node, and lets a test act before each message of the client. */
 final class StatementProxy implements AutoCloseable {
     interface Listener {
         /** Receives the bytes of a message as text. The node gets the message after this returns. */
         void beforeMessage(String message) throws SQLException;
     }
 
-    private final ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-    private final FutureTask<Boolean> forwarder;
+    private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private final Queue<FutureTask<Boolean>> forwarders = new ConcurrentLinkedQueue<>();
 
     StatementProxy(int nodePort, Listener listener) throws IOException {
-        forwarder = new FutureTask<>(() -> {
-            forwardConnection(nodePort, listener);
-            return true;
-        });
-        Thread.ofVirtual().start(forwarder);
+        Thread.ofVirtual().start(new FutureTask<>(() -> {
+            while (true) {
+                Socket client = server.accept();
+                FutureTask<Boolean> forwarder = new FutureTask<>(() -> {
+                    forwardConnection(client, nodePort, listener);
+                    return true;
+                });
+                forwarders.add(forwarder);
+                Thread.ofVirtual().start(forwarder);
+            }
+        }));
     }
 
     int getPort() {
         return server.getLocalPort();
     }
 
-    /** Waits until the client has disconnected, and throws if the listener has failed. */
+    /** Waits until the clients have disconnected, and throws if the listener has failed. */
     void awaitDisconnect() throws InterruptedException, ExecutionException {
-        forwarder.get();
+        for (FutureTask<Boolean> forwarder : forwarders) {
+            forwarder.get();
+        }
     }
 
-    private void forwardConnection(int nodePort, Listener listener) throws IOException, SQLException {
-        try (Socket client = server.accept();
+    private void forwardConnection(Socket client, int nodePort, Listener listener) throws IOException, SQLException {
+        try (client;
                 Socket node = new Socket(InetAddress.getLoopbackAddress(), nodePort)) {
             Thread.ofVirtual()
                     .start(new FutureTask<>(() -> node.getInputStream().transferTo(client.getOutputStream())));

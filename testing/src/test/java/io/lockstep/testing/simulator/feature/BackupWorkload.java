@@ -1,6 +1,12 @@
 package io.lockstep.testing.simulator.feature;
 
-import java.nio.charset.StandardCharsets;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Joiner;
+import io.lockstep.runtime.codec.Codec;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.storage.RowCodec;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -8,6 +14,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Sends the statements of {@code lockstep backup}. A backup must hold everything that was acknowledged before it began. */
 final class BackupWorkload extends Workload {
@@ -49,17 +57,20 @@ final class BackupWorkload extends Workload {
         client.allowErrors("40001", "55P03");
         client.executeSql("BEGIN READ ONLY");
         String catalogHex = client.queryValue("SELECT definition FROM lockstep.catalog");
-        String catalog =
-                new String(HexFormat.of().parseHex(catalogHex.substring("\\x".length())), StandardCharsets.ISO_8859_1);
+        Catalog catalog = Codec.of(Catalog.class).decode(decodeBytea(catalogHex));
+        String snapshot = client.queryValue("SELECT snapshot FROM lockstep.snapshot");
+        client.executeSql("COMMIT");
+        Function<String, List<String>> copyTable =
+                name -> exportTable(client, requireNonNull(catalog.findTable(name)), snapshot);
         List<String> missingTables = expectedIds.keySet().stream()
-                .filter(name -> !catalog.contains(name))
+                .filter(name -> catalog.findTable(name) == null)
                 .toList();
         checks.checkCondition(
                 FeatureCheck.BACKUP, missingTables.isEmpty(), "the catalog lacks tables %s", missingTables);
 
-        long[] versions = table.checkVersions(FeatureCheck.BACKUP, copyTable(client, "saved_versions"), minVersions);
+        long[] versions = table.checkVersions(FeatureCheck.BACKUP, copyTable.apply("saved_versions"), minVersions);
         client.sleepUpTo(Duration.ofMillis(300L * context.faults.getTimeScale()));
-        long[] rowVersions = table.checkSnapshot(FeatureCheck.BACKUP, copyTable(client, "saved"), minVersions);
+        long[] rowVersions = table.checkSnapshot(FeatureCheck.BACKUP, copyTable.apply("saved"), minVersions);
         checks.checkEqual(
                 FeatureCheck.BACKUP,
                 "versions of the second table",
@@ -72,7 +83,7 @@ final class BackupWorkload extends Workload {
         checks.checkEqual(
                 FeatureCheck.BACKUP,
                 highest.getKey(),
-                copyTable(client, highest.getKey()),
+                copyTable.apply(highest.getKey()),
                 List.of(highest.getValue().toString()));
         // A backup fails if one of its sequences is dropped meanwhile.
         client.allowErrors("42P01");
@@ -85,9 +96,18 @@ final class BackupWorkload extends Workload {
                 highest.getValue());
     }
 
-    private static List<String> copyTable(BlockingClient client, String name) {
-        return client.executeSql("COPY " + name + " TO STDOUT").stream()
-                .map(row -> row.replace('\t', ','))
+    private List<String> exportTable(BlockingClient client, Table saved, String snapshot) {
+        int lastShardId = context.cluster.shardCount() - 1;
+        return Stream.of("0 TO 0", "1 TO " + lastShardId)
+                .flatMap(shards -> client
+                        .executeSql("COPY (EXPORT %d SHARDS %s AT '%s') TO STDOUT (FORMAT csv)"
+                                .formatted(saved.storageId(), shards, snapshot))
+                        .stream())
+                .map(line -> Joiner.on(',').useForNull("\\N").join(RowCodec.decode(decodeBytea(line))))
                 .toList();
+    }
+
+    private static byte[] decodeBytea(String text) {
+        return HexFormat.of().parseHex(text.substring("\\x".length()));
     }
 }
