@@ -7,6 +7,7 @@ import io.lockstep.audit.worker.RunningJob;
 import io.lockstep.audit.worker.WorkerContext;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.audit.AuditClient;
+import io.lockstep.protocol.audit.AuditMessage;
 import io.lockstep.protocol.audit.AuditPlacement;
 import io.lockstep.protocol.audit.AuditStatus;
 import io.lockstep.protocol.cluster.AuditRecord;
@@ -29,7 +30,8 @@ import java.util.function.Consumer;
 public final class AuditHost {
     private AuditHost() {}
 
-    private record Coordinator(VerifyQueue verifications, AuditMonitor monitor) implements AuditWorker.Coordinator {
+    private record Coordinator(VerifyQueue verifications, AuditMonitor monitor, MismatchHandler mismatches)
+            implements AuditWorker.Coordinator {
         @Override
         public RunningJob verifyRelation(int relationId, Consumer<AuditRecord> onFinished, Consumer<SqlError> onError) {
             return verifications.verifyRelation(relationId, onFinished, onError)::cancel;
@@ -38,6 +40,11 @@ public final class AuditHost {
         @Override
         public List<AuditStatus> listStatuses() {
             return monitor.listStatuses();
+        }
+
+        @Override
+        public void onMismatch(AuditMessage.ReportMismatch report) {
+            mismatches.onMismatch(report);
         }
     }
 
@@ -85,6 +92,6 @@ public final class AuditHost {
         VerifyQueue verifications = new VerifyQueue(context, monitor);
         monitor.scheduleRefresh();
         new AuditScheduler(context, monitor, verifications).schedulePass();
-        return new Coordinator(verifications, monitor);
+        return new Coordinator(verifications, monitor, new MismatchHandler(context, verifications));
     }
 }

@@ -102,7 +102,9 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
 
         /** Returns the views' native memory. */
         public long viewCacheBytes() {
-            return getWorkShares().computeProportionalCacheBytes() + computeSurplusBytes() - addCollectorRoom(viewMetadataBytes());
+            return getWorkShares().computeProportionalCacheBytes()
+                    + computeSurplusBytes()
+                    - addCollectorRoom(viewMetadataBytes());
         }
 
         /** Returns the heap for the metadata of blocks. Any more is subtracted from {@link #viewCacheBytes}. */
@@ -185,8 +187,8 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
         }
 
         private static long addCollectorRoom(long liveBytes) {
- return liveBytes * 4 / 3;
- }
+            return liveBytes * 4 / 3;
+        }
 
         private static int getWeight(Role role) {
             return switch (role) {

@@ -63,7 +63,11 @@ final class FakeProjector {
         } else if (message instanceof StreamMessage.Probes request) {
             List<StreamMessage.Status> statuses = request.probes().stream()
                     .map(probe -> new StreamMessage.Status(
-                            probe.subscriptionId(), probe.subscriptionId() == currentId, firstRetainedCut, endPosition))
+                            probe.subscriptionId(),
+                            probe.subscriptionId() == currentId,
+                            firstRetainedCut,
+                            endPosition,
+                            null))
                     .toList();
             endpoint.send(sender, new StreamMessage.Statuses(statuses));
         }

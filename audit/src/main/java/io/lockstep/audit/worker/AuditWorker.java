@@ -35,6 +35,8 @@ public final class AuditWorker implements RpcEndpoint.RequestHandler {
         RunningJob verifyRelation(int relationId, Consumer<AuditRecord> onFinished, Consumer<SqlError> onError);
 
         List<AuditStatus> listStatuses();
+
+        void onMismatch(AuditMessage.ReportMismatch report);
     }
 
     private static final class Pass {
@@ -73,6 +75,8 @@ public final class AuditWorker implements RpcEndpoint.RequestHandler {
             case AuditMessage.FetchRows request -> fetchRows(request, responder);
             case AuditMessage.Ping _ ->
                 responder.accept(new AuditMessage.Pong(context.runtime().loopCount()));
+            case AuditMessage.ReportMismatch report ->
+                requireNonNull(coordinator).onMismatch(report);
             case AuditMessage.FetchStatus _ ->
                 responder.accept(
                         new AuditMessage.Statuses(requireNonNull(coordinator).listStatuses()));

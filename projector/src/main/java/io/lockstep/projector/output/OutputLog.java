@@ -8,6 +8,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.lockstep.projector.state.StoreUpdate;
 import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
@@ -40,6 +41,7 @@ public final class OutputLog {
     private final NavigableSet<StreamPosition> segmentKeys = new TreeSet<>();
 
     private final long firstIndexedCut;
+    private final RecentChecksums checksums;
 
     /** The last cut that the stage has run. */
     private final OutputWatermark watermark;
@@ -65,6 +67,7 @@ public final class OutputLog {
         this.prefix = prefix;
         this.firstRetainedCut = firstRetainedCut;
         firstIndexedCut = watermark.getCut() + 1;
+        checksums = new RecentChecksums(firstIndexedCut);
         framesEndPosition = new StreamPosition(firstIndexedCut, 0);
         storedEndPosition = framesEndPosition;
     }
@@ -161,6 +164,11 @@ public final class OutputLog {
                 Math.max(watermark.getCut(), announcedWatermark.getCut()) + 1, framesEndPosition.part());
     }
 
+    /** Returns null unless {@code cut} is complete and recent. */
+    StreamMessage.@Nullable Checksum findChecksum(long cut) {
+        return cut < getEndPosition().cut() ? checksums.findChecksum(cut) : null;
+    }
+
     long firstRetainedCut() {
         return firstRetainedCut;
     }
@@ -182,6 +190,7 @@ public final class OutputLog {
         checkState(cut > announcedWatermark.getCut(), "cut %s has a change, but was announced as complete", cut);
         Frame frame = new Frame(cut, cut, framesEndPosition.part(), isLast, changes);
         recentFrames.add(frame);
+        checksums.addFrame(frame);
         framesEndPosition = frame.nextPosition();
         onChanged.run();
     }

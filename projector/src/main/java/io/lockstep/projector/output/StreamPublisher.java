@@ -178,7 +178,8 @@ public final class StreamPublisher {
                         probe.subscriptionId(),
                         sender != null,
                         publication.log.firstRetainedCut(),
-                        publication.log.getEndPosition()));
+                        publication.log.getEndPosition(),
+                        probe.checksumCut() == null ? null : publication.log.findChecksum(probe.checksumCut())));
             }
         }
         if (!statuses.isEmpty()) {

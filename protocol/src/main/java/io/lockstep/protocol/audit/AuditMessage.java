@@ -69,6 +69,9 @@ public sealed interface AuditMessage extends Message {
     /** Answers {@link FetchRows}. A row may continue in the next page. */
     record ExchangePage(byte[] packedRows) implements AuditMessage {}
 
+    /** Tells the coordinator that a consumer has received other changes, up to {@code cut}, than a projector has computed. */
+    record ReportMismatch(long dataflowId, long cut, String description) implements AuditMessage {}
+
     /** Asks the coordinator for {@link Statuses}. */
     record FetchStatus() implements AuditMessage {}
 

@@ -1,5 +1,8 @@
 package io.lockstep.protocol.stream;
 
+import io.lockstep.runtime.codec.Checksums;
+import it.unimi.dsi.fastutil.HashCommon;
+
 /**
  * One bounded part of the changes of one cut. The first cut of a stream is the start cut of its dataflow, and holds the
  * whole initial content.
@@ -21,6 +24,16 @@ public record Frame(long firstCut, long cut, int part, boolean isLast, byte[] pa
 
     public StreamPosition nextPosition() {
         return isLast ? new StreamPosition(cut + 1, 0) : new StreamPosition(cut, part + 1);
+    }
+
+    /** Returns what this frame adds to the checksum of its stream. A watermark may replace an empty frame, so that adds 0. */
+    public long computeChecksum() {
+        if (payload.length == 0) {
+            return 0;
+        }
+        long position = HashCommon.murmurHash3(cut) + part;
+        return HashCommon.murmurHash3(
+                HashCommon.murmurHash3(position) + Checksums.computeCrc32c(payload, 0, payload.length));
     }
 
     /** Returns what this frame counts against a credit window or a memory budget. */

@@ -118,8 +118,8 @@ final class ProducerChannel {
         }
     }
 
-    void probe() {
-        subscriber.enqueueProbe(nodeId, new StreamMessage.Probe(streamId, id));
+    void probe(@Nullable Long checksumCut) {
+        subscriber.enqueueProbe(nodeId, new StreamMessage.Probe(streamId, id, checksumCut));
     }
 
     private void send(StreamMessage message) {

@@ -1,7 +1,10 @@
 package io.lockstep.protocol.stream;
 
+import io.lockstep.protocol.audit.AuditMessage;
+import io.lockstep.protocol.audit.AuditPlacement;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.runtime.Address;
 import io.lockstep.runtime.memory.LargeArrays;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -37,6 +40,7 @@ final class ProducerSet {
     private final Supplier<List<Integer>> producerNodeIds;
     private final List<ProducerChannel> channels = new ArrayList<>(2);
     private final Set<Integer> nodesWithoutPosition = new HashSet<>();
+    private final DeliveryChecker checker;
 
     /** The channel that was first with the last new frame. */
     private @Nullable ProducerChannel leadingChannel;
@@ -49,10 +53,12 @@ final class ProducerSet {
             Subscription subscription,
             StreamSubscriber subscriber,
             StreamId streamId,
+            DeliveryChecker checker,
             Supplier<List<Integer>> producerNodeIds) {
         this.subscription = subscription;
         this.subscriber = subscriber;
         this.streamId = streamId;
+        this.checker = checker;
         this.producerNodeIds = producerNodeIds;
     }
 
@@ -135,6 +141,9 @@ final class ProducerSet {
     }
 
     void onStatus(ProducerChannel channel, StreamMessage.Status status) {
+        if (status.checksum() != null) {
+            compareChecksum(channel.nodeId, status.checksum());
+        }
         StreamPosition position = subscription.position();
         if (status.firstRetainedCut() > position.cut()) {
             nodesWithoutPosition.add(channel.nodeId);
@@ -171,13 +180,41 @@ final class ProducerSet {
         stalledTicks = subscription.position().cut() <= latestCut && subscription.isWaiting() ? stalledTicks + 1 : 0;
         // All subscriptions count the same ticks, so their probes of one node share a message.
         int stallTimeoutTicks = getStallTimeoutTicks();
+        boolean isPeriodic = subscriber.tickCount() % PERIODIC_PROBE_TICKS == 0;
+        if (isPeriodic) {
+            checker.takeSample(subscription.position());
+        }
         boolean probesAll = hasLostProducer
                 || subscriber.tickCount()
                                 % (stalledTicks >= stallTimeoutTicks ? stallTimeoutTicks : PERIODIC_PROBE_TICKS)
                         == 0;
         if (probesAll || (subscriber.tickCount() % BUSY_PROBE_TICKS == 0 && isWaitingFarBehind(latestCut + 1))) {
             followPlacement();
-            channels.stream().filter(channel -> probesAll || !channel.isOpen()).forEach(ProducerChannel::probe);
+            channels.stream()
+                    .filter(channel -> probesAll || !channel.isOpen())
+                    .forEach(channel -> channel.probe(isPeriodic ? checker.getComparedCut() : null));
+        }
+    }
+
+    private void compareChecksum(int nodeId, StreamMessage.Checksum produced) {
+        DeliveryChecker.Mismatch mismatch = checker.compareChecksum(nodeId, produced);
+        Address coordinator = mismatch == null ? null : AuditPlacement.findCoordinator(subscriber.getMetadata());
+        if (mismatch != null && coordinator != null) {
+            String description =
+                    "node %s, generation %s, stage %s, partition %s: the changes of cuts %s to %s differ from those of the projector on node %s"
+                            .formatted(
+                                    subscriber.nodeId(),
+                                    streamId.dataflowId(),
+                                    streamId.stage(),
+                                    streamId.consumerPartition(),
+                                    mismatch.afterCut() + 1,
+                                    mismatch.lastCut(),
+                                    nodeId);
+            subscriber
+                    .endpoint()
+                    .send(
+                            coordinator,
+                            new AuditMessage.ReportMismatch(streamId.dataflowId(), mismatch.lastCut(), description));
         }
     }
 
@@ -240,6 +277,7 @@ final class ProducerSet {
             if (!nodeIds.contains(channel.nodeId)) {
                 channels.remove(channel);
                 channel.discard();
+                checker.forgetReplica(channel.nodeId);
                 subscription.updateWatermark();
             }
         }

@@ -3,6 +3,7 @@ package io.lockstep.protocol.stream;
 import io.lockstep.runtime.BulkMessage;
 import io.lockstep.runtime.Message;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages between a {@link StreamSubscriber} and the projector service. Any of them may be lost. */
 public sealed interface StreamMessage extends Message {
@@ -44,11 +45,27 @@ public sealed interface StreamMessage extends Message {
     /** Asks a producer replica for the {@link Status} of streams, and keeps their subscriptions alive. */
     record Probes(List<Probe> probes) implements StreamMessage {}
 
-    record Probe(StreamId streamId, long subscriptionId) {}
+    /** {@code checksumCut} is the cut whose {@link Checksum} the subscriber wants, or null. */
+    record Probe(
+            StreamId streamId,
+            long subscriptionId,
+            @Nullable Long checksumCut) {}
 
     /** Answers the {@link Probes} of the streams that the replica runs. */
     record Statuses(List<Status> statuses) implements StreamMessage {}
 
-    /** The replica can serve from the start of {@code firstRetainedCut} up to {@code endPosition}, exclusive. */
-    record Status(long subscriptionId, boolean isSubscribed, long firstRetainedCut, StreamPosition endPosition) {}
+    /**
+     * The replica can serve from the start of {@code firstRetainedCut} up to {@code endPosition}, exclusive.
+     *
+     * @param checksum null unless the probe asked for one, and the replica knows it
+     */
+    record Status(
+            long subscriptionId,
+            boolean isSubscribed,
+            long firstRetainedCut,
+            StreamPosition endPosition,
+            @Nullable Checksum checksum) {}
+
+    /** The sum of {@link Frame#computeChecksum} over the frames that a replica has produced for the cuts from {@code firstCut} to {@code lastCut}. */
+    record Checksum(long firstCut, long lastCut, long sum) {}
 }

@@ -33,6 +33,7 @@ public final class Subscription {
     private final StreamSubscriber subscriber;
     private final StreamId streamId;
     private final ProducerSet producers;
+    private final DeliveryChecker checker;
     private final StreamSubscriber.Listener listener;
     private final ArrayDeque<QueuedFrame> frames = new ArrayDeque<>();
 
@@ -67,7 +68,8 @@ public final class Subscription {
         this.streamId = streamId;
         this.position = position;
         this.nextQueuedCut = position.cut();
-        this.producers = new ProducerSet(this, subscriber, streamId, producerNodeIds);
+        this.checker = new DeliveryChecker(position);
+        this.producers = new ProducerSet(this, subscriber, streamId, checker, producerNodeIds);
         this.listener = listener;
     }
 
@@ -222,6 +224,7 @@ public final class Subscription {
             return FrameOutcome.REFUSED;
         }
         demandedCut = NO_CUT;
+        checker.addFrame(frame);
         advanceTo(frame.nextPosition());
         addQueuedBytes(frame.sizeBytes());
         Frame extended = frame.firstCut() <= nextQueuedCut

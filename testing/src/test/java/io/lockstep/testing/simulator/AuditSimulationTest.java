@@ -8,7 +8,6 @@ import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.Codec;
-import io.lockstep.simulation.SimulatedNetwork;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.storage.StateStore;
 import io.lockstep.testing.StoredText;
@@ -50,6 +49,7 @@ class AuditSimulationTest {
 
     @BeforeEach
     void createView() {
+        simulation.network().setInterceptor((_, _, message) -> removeChecksums(message));
         startNodes();
         executeSql("CREATE TABLE items (id bigint PRIMARY KEY, owner_id bigint, label text)");
         executeSql("CREATE TABLE rules (id bigint PRIMARY KEY, owner_id bigint, hidden_label text)");
@@ -217,8 +217,17 @@ class AuditSimulationTest {
                                                 .map(frame -> alterFrame(frame, fault))
                                                 .toList(),
                                         batch.progress())
-                                : message);
+                                : removeChecksums(message));
         executeSql(INSERT_ITEM);
+    }
+
+    /** The checksums of the streams would reveal a planted fault before a pass does. */
+    private static Message removeChecksums(Message message) {
+        return message instanceof StreamMessage.Probes(List<StreamMessage.Probe> probes)
+                ? new StreamMessage.Probes(probes.stream()
+                        .map(probe -> new StreamMessage.Probe(probe.streamId(), probe.subscriptionId(), null))
+                        .toList())
+                : message;
     }
 
     private Frame alterFrame(Frame frame, Fault fault) {
@@ -226,7 +235,7 @@ class AuditSimulationTest {
         if (Arrays.equals(replaced, frame.payload())) {
             return frame;
         }
-        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
+        simulation.network().setInterceptor((_, _, message) -> removeChecksums(message));
         byte[] payload = switch (fault) {
             case CHANGED -> replaced;
             case MISSING -> new byte[0];

@@ -67,7 +67,8 @@ class ExportSimulationTest {
 
     private void rewriteRowsFor(Duration duration) {
         for (int step = 0; step < 2 * duration.toSeconds(); step++) {
-            executeSql("UPDATE renamed SET label = repeat('%d', 100000) WHERE id = %d".formatted(step % 10, 1 + step % ROW_COUNT));
+            executeSql("UPDATE renamed SET label = repeat('%d', 100000) WHERE id = %d"
+                    .formatted(step % 10, 1 + step % ROW_COUNT));
             simulation.runFor(Duration.ofMillis(500));
         }
     }
