@@ -46,6 +46,18 @@ public final class BenchCommand {
                 names = "--views-last",
                 description = "Build the views after the load instead of maintaining them during it.")
         boolean buildsViewsLast;
+
+        @Option(
+                names = "--process-count",
+                paramLabel = "N",
+                description = "Processes that share the load. Give them the same data options.")
+        int processCount = 1;
+
+        @Option(
+                names = "--process-index",
+                paramLabel = "N",
+                description = "Which of them this is, from 0. The load is complete when process 0 ends.")
+        int processIndex;
     }
 
     static final class OutputOption {
@@ -75,7 +87,7 @@ public final class BenchCommand {
                         createScale(options.customerCount, options.productCount),
                         options.bestSellerOrderCount,
                         options.seed)
-                .load(options.buildsViewsLast);
+                .load(options.buildsViewsLast, new Loader.Share(options.processIndex, options.processCount));
     }
 
     @Command(

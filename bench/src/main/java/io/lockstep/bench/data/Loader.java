@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -37,6 +38,19 @@ public final class Loader {
     /** A node sorts a much larger COPY on its disk. */
     private static final int COPY_STATEMENT_CHARACTERS = 2 << 20;
 
+    /** The part of the rows that one of several processes loads. Process 0 also creates the schema and the views. */
+    public record Share(int processIndex, int processCount) {
+        public static final Share ALL = new Share(0, 1);
+
+        public Share {
+            checkArgument(
+                    processIndex >= 0 && processIndex < processCount,
+                    "--process-index must be from 0 to below --process-count, but they are %s and %s",
+                    processIndex,
+                    processCount);
+        }
+    }
+
     private final DatabaseUrl url;
     private final int connectionCount;
     private final RowGenerator generator;
@@ -49,8 +63,8 @@ public final class Loader {
         this.generator = new RowGenerator(scale, bestSellerOrderCount, seed);
     }
 
-    /** Loads the data. Lockstep maintains its views meanwhile, unless {@code buildsViewsLast} is set. */
-    public void load(boolean buildsViewsLast)
+    /** Loads {@code share} of the data. Lockstep maintains its views meanwhile, unless {@code buildsViewsLast} is set. */
+    public void load(boolean buildsViewsLast, Share share)
             throws IOException, SQLException, InterruptedException, ExecutionException {
         List<String> schema = Splitter.on(';')
                 .trimResults()
@@ -68,9 +82,16 @@ public final class Loader {
                 before = schema;
                 after = List.of();
             }
-            executeAll(connection, "schema", before);
-            for (TableSource table : generator.listTables()) {
-                loadTable(table);
+            executeAll(connection, "schema", share.processIndex() == 0 ? before : List.of());
+            LoadBarrier barrier = new LoadBarrier(connection, share);
+            barrier.open();
+            // A table references the rows of the earlier ones.
+            for (Iterator<TableSource> tables = generator.listTables().iterator(); tables.hasNext(); ) {
+                loadTable(tables.next(), share);
+                barrier.finishStep(!tables.hasNext());
+            }
+            if (share.processIndex() > 0) {
+                return;
             }
             executeAll(connection, "views", after);
             if (Servers.isLockstep(connection)) {
@@ -111,12 +132,12 @@ public final class Loader {
                 .toList();
     }
 
-    private void loadTable(TableSource table) throws InterruptedException, ExecutionException {
+    private void loadTable(TableSource table, Share share) throws InterruptedException, ExecutionException {
         Stopwatch stopwatch = Stopwatch.createStarted();
         long rowCount = 0;
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             for (Future<Long> copy : IntStream.range(0, connectionCount)
-                    .mapToObj(index -> executor.submit(() -> copyPartition(table, index)))
+                    .mapToObj(index -> executor.submit(() -> copyPartition(table, share, index)))
                     .toList()) {
                 rowCount += copy.get();
             }
@@ -131,13 +152,15 @@ public final class Loader {
                 rowCount / seconds);
     }
 
-    private long copyPartition(TableSource table, int partitionIndex) throws SQLException {
-        try (Connection connection = url.connect(partitionIndex);
+    private long copyPartition(TableSource table, Share share, int connectionIndex) throws SQLException {
+        try (Connection connection = url.connect(share.processIndex() * connectionCount + connectionIndex);
                 Statement statement = connection.createStatement()) {
             statement.execute("SET lockstep.atomicity = 'per_key'");
             CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
             PrimitiveIterator.OfLong ranks = LongStream.iterate(
-                            partitionIndex + 1L, rank -> rank <= table.groupCount(), rank -> rank + connectionCount)
+                            1L + share.processIndex() + (long) connectionIndex * share.processCount(),
+                            rank -> rank <= table.groupCount(),
+                            rank -> rank + (long) connectionCount * share.processCount())
                     .iterator();
             long rowCount = 0;
             while (ranks.hasNext()) {

@@ -84,7 +84,7 @@ public final class DemoCommand implements Callable<Integer> {
                         scale,
                         customerCount * BEST_SELLER_ORDERS_PER_CUSTOMER,
                         System.nanoTime())
-                .load(false);
+                .load(false, Loader.Share.ALL);
 
         printStep("Serving pages under concurrent writes, and checking every answer");
         Report steady = runTraffic(url, scale, 8);

@@ -1,9 +1,13 @@
 package io.lockstep.testing.jdbc;
 
+import java.sql.ResultSet;
+import java.sql.Connection;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.TestCluster;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class RoutedBenchmarkIT {
@@ -11,8 +15,14 @@ class RoutedBenchmarkIT {
     void checksRoutedAndHotReadsOfPartitionedViews() throws Exception {
         try (TestCluster cluster = TestCluster.startFullSpeed("--view-partitions", "3", "--view-replicas", "2")) {
             String url = "--url=" + cluster.getUrl(0);
-            Commands.runLockstep("bench", "load", url, "--customers=400", "--best-seller-orders=1000")
-                    .requireSuccess();
+            CompletableFuture<String> secondShare = CompletableFuture.supplyAsync(() -> loadShare(url, 1));
+            loadShare(url, 0);
+            secondShare.join();
+            try (Connection connection = cluster.connect(0);
+ ResultSet row = connection.createStatement().executeQuery("SELECT count(*) FROM orders")) {
+ assertThat(row.next()).isTrue();
+ assertThat(row.getLong(1)).isEqualTo(400 * 50 + 1000);
+ }
             String output = Commands.runLockstep(
                             "bench",
                             "run",
@@ -30,5 +40,18 @@ class RoutedBenchmarkIT {
                     .requireSuccess();
             assertThat(output).contains("product_page", "seller_dashboard", "token_read", " 0 errors, 0 violations");
         }
+    }
+
+    private static String loadShare(String url, int processIndex) {
+        return Commands.runLockstep(
+                        "bench",
+                        "load",
+                        url,
+                        "--customers=400",
+                        "--best-seller-orders=1000",
+                        "--process-count=2",
+                        "--process-index=" + processIndex,
+                        "--connections=" + (2 + processIndex))
+                .requireSuccess();
     }
 }
