@@ -4,17 +4,17 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.micrometer.core.instrument.MeterRegistry;
 
-/** The pools that all audits of a node share. A job reserves once, and then waits for no other job. */
+/** The pools that all audits of a node share. A job reserves once, and then waits for no other job. A background
+ * job may take an hour, so it has pools of its own. */
 public final class AuditMemory {
     /** So many audits on demand run at a time, besides the continuous one. */
     private static final int MAX_CONCURRENT_PASSES = 3;
 
     private final MemoryPool coordinators;
     private final MemoryPool workers;
-    /** A background job may take hours, so no other waits for its memory. */
     private final MemoryPool backgroundWorkers;
-    /** The sorts and hash tables of fragments, which spill beyond it. */
-    final MemoryPool operators;
+    private final MemoryPool operators;
+    private final MemoryPool backgroundOperators;
     /** The last rows of finished exchanges, which spill beyond it. */
     final MemoryPool exchanges;
 
@@ -23,7 +23,9 @@ public final class AuditMemory {
         coordinators = new MemoryPool("audit_coordinators", totalBytes * 14 / 100).registerMetrics(metrics);
         workers = createWorkerPool("audit_workers", totalBytes * 27 / 100, runtime);
         backgroundWorkers = createWorkerPool("audit_background_workers", totalBytes * 8 / 100, runtime);
-        operators = new MemoryPool("audit_operators", totalBytes * 45 / 100).registerMetrics(metrics);
+        operators = new MemoryPool("audit_operators", totalBytes * 33 / 100).registerMetrics(metrics);
+        backgroundOperators =
+                new MemoryPool("audit_background_operators", totalBytes * 12 / 100).registerMetrics(metrics);
         exchanges = new MemoryPool("audit_exchanges", totalBytes * 6 / 100).registerMetrics(metrics);
     }
 
@@ -45,6 +47,11 @@ public final class AuditMemory {
     /** Returns the pool of the pages, buffers and digests of running jobs. */
     MemoryPool getWorkerPool(boolean isBackground) {
         return isBackground ? backgroundWorkers : workers;
+    }
+
+    /** Returns the pool of the sorts and hash tables of fragments, which spill beyond it. */
+    MemoryPool getOperatorPool(boolean isBackground) {
+        return isBackground ? backgroundOperators : operators;
     }
 
     /** A job with wide rows takes the whole pool, and holds several rows. */

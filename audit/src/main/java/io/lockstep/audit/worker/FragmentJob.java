@@ -170,7 +170,7 @@ final class FragmentJob implements RunningJob {
             var resources = new ExecutionResources(
                     context.loop(),
                     context.runtime().disk(),
-                    context.memory().operators,
+                    context.memory().getOperatorPool(job.isBackground()),
                     TuningConfig.DEFAULT,
                     this::scheduleSlice,
                     SLICE_WORK_UNITS);
