@@ -29,21 +29,21 @@ class ExportSimulationTest {
         snapshot = executeSql("SELECT snapshot FROM lockstep.snapshot").getFirst();
     }
 
-    /** The rewritten rows exceed the log, so only a pin keeps the cut. */
+    /** Once the table is dropped, only the pin keeps its rows. */
     @Test
     void cutLastsWhileItIsExportedAndExpiresAfterwards() {
         List<String> expected = exportRows(0, "0 TO 1").results().getLast();
         assertThat(expected).hasSize(ROW_COUNT);
-        executeSql("ALTER SYSTEM SET history_retention_seconds = 5");
-        executeSql("ALTER TABLE items RENAME TO renamed");
+        executeSql("UPDATE items SET label = 'new'");
+        executeSql("DROP TABLE items");
 
         for (int round = 0; round < 6; round++) {
-            rewriteRowsFor(Duration.ofSeconds(20));
+            simulation.runFor(Duration.ofSeconds(25));
             assertThat(exportRows(round % 3, "0 TO 1").results().getLast())
                     .containsExactlyInAnyOrderElementsOf(expected);
         }
 
-        rewriteRowsFor(Duration.ofSeconds(70));
+        simulation.runFor(Duration.ofSeconds(70));
         assertThat(exportRows(0, "0 TO 1").sqlState()).isEqualTo("72000");
     }
 
@@ -63,14 +63,6 @@ class ExportSimulationTest {
         cluster.startNodesAndWait();
 
         assertThat(exportRows(0, "0 TO 1").message()).contains("precedes a forced recovery");
-    }
-
-    private void rewriteRowsFor(Duration duration) {
-        for (int step = 0; step < 2 * duration.toSeconds(); step++) {
-            executeSql("UPDATE renamed SET label = repeat('%d', 100000) WHERE id = %d"
-                    .formatted(step % 10, 1 + step % ROW_COUNT));
-            simulation.runFor(Duration.ofMillis(500));
-        }
     }
 
     private Response exportRows(int nodeId, String shards) {
