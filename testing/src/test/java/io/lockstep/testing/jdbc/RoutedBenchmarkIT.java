@@ -1,12 +1,11 @@
 package io.lockstep.testing.jdbc;
 
-import java.sql.ResultSet;
-import java.sql.Connection;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.TestCluster;
+import java.sql.Connection;
+import java.sql.ResultSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -19,10 +18,10 @@ class RoutedBenchmarkIT {
             loadShare(url, 0);
             secondShare.join();
             try (Connection connection = cluster.connect(0);
- ResultSet row = connection.createStatement().executeQuery("SELECT count(*) FROM orders")) {
- assertThat(row.next()).isTrue();
- assertThat(row.getLong(1)).isEqualTo(400 * 50 + 1000);
- }
+                    ResultSet row = connection.createStatement().executeQuery("SELECT count(*) FROM orders")) {
+                assertThat(row.next()).isTrue();
+                assertThat(row.getLong(1)).isEqualTo(400 * 50 + 1000);
+            }
             String output = Commands.runLockstep(
                             "bench",
                             "run",

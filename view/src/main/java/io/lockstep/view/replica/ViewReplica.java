@@ -244,12 +244,14 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         running.getTasks().runWithTables(() -> verification.verifySlice(position));
     }
 
-    /** The replica must have a writer. */
+    /** The replica must have a writer. An index with large groups is not divided, as its stored keys are not its index keys. */
     public void findSplitKeys(int maxRangeCount, Consumer<Message> responder) {
         ReplicaWriter running = requireNonNull(findWriter());
+        IndexTables tables = running.getTables();
+        int rangeCount = tables.getLayout().grouping() == null ? maxRangeCount : 1;
         running.getTasks()
                 .runWithTables(() -> responder.accept(
-                        new ViewMessage.SplitKeys(running.getTables().getSpine().findSplitKeys(maxRangeCount))));
+                        new ViewMessage.SplitKeys(tables.getSpine().findSplitKeys(rangeCount))));
     }
 
     private Message handleVerificationFailure(ReplicaWriter verified, Exception cause) {
