@@ -28,12 +28,14 @@ The nodes' compilers used more than their event loops (4,330 s against 2,790 s),
 | Two event loops and no optimizing compiler for the nodes of functional tests; poll a node's state without starting a JVM | Measured only together: the nodes' CPU time fell from 9,135 s to 6,880 s. Tests of load, limits and faults keep a user's settings, and account for most of the rest |
 | Simulations in eight JVMs, with six seeds at once, at niceness 10 | They use the cores that the real processes leave. Four seeds with wide rows once exhausted a heap of 3 GiB, so it is 8 GiB |
 
-| Whole run | CPU time, s | Wall time on the shared machine, s | Longest class, s |
+| Whole run | CPU time, s | Wall time on the shared machine, s | Longest class on real processes, s |
 | --- | ---: | ---: | ---: |
 | Simulations and linter at niceness 19 | 12,970 | 812 | `ReleasedDataIT`, 451 |
-| As committed, with more tests | 13,860 | 760 | |
+| The linter at normal priority, with more tests | 13,860 | 760 | `ReleasedDataIT`, 440 |
+| As committed | 12,740 | 670 | `BackupRoundTripIT`, 462 |
 
-These runs got 16 and 18 cores on average. With all 32, the CPU time allows 7.2 minutes. `FaultIT` takes about 400 s, mostly waiting for its faults, so about 8 minutes is the limit
+These runs got 16 to 19 cores on average, and each had a few failing tests from concurrent changes. A fourth, at a load average of 200, had finished half of the
+classes on real processes after 13 minutes, when we stopped it. With all 32 cores, the CPU time allows about 7 minutes. `FaultIT` takes about 400 s, mostly waiting for its faults, so about 8 minutes is the limit
 unless it is divided. We have not timed a run on an idle machine.
 
 ## What did not help
