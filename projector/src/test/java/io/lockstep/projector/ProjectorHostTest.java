@@ -1,5 +1,6 @@
 package io.lockstep.projector;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
@@ -44,6 +45,13 @@ class ProjectorHostTest {
             "SELECT DISTINCT label, ref FROM a UNION ALL SELECT label, ref FROM b UNION ALL SELECT 'constant', 1",
             "SELECT ref, label FROM a ORDER BY ref DESC, label LIMIT 9 OFFSET 3");
 
+    /** The last release could not maintain these. */
+    private static final ImmutableList<String> LATER_QUERIES = ImmutableList.of(
+            "SELECT * FROM (SELECT ref, label, row_number() OVER (PARTITION BY ref ORDER BY label) n FROM a) t WHERE n <= 4",
+            "SELECT * FROM (SELECT a.id, rank() OVER (PARTITION BY b.label ORDER BY a.amount) n FROM a JOIN b ON b.id = a.ref) t WHERE n <= 9",
+            "SELECT ref, array_agg(label ORDER BY id DESC), string_agg(label, ',' ORDER BY id) FROM a GROUP BY ref",
+            "SELECT id, generate_series(1, ref) FROM a");
+
     @Test
     void viewsStayExactUnderCrashesAndMessageFaults() {
         SeedRunner.runSeeds(6, seed -> {
@@ -78,7 +86,7 @@ class ProjectorHostTest {
             fixture.fanOutBudgetRows = fixture.simulation.drawElement(List.of(1, 8));
             int keyCount = random.nextBoolean() ? 20 : 100;
             changeRandomRows(fixture, keyCount, 2 * keyCount);
-            List<ProjectorFixture.MaintainedView> views = QUERIES.stream()
+            List<ProjectorFixture.MaintainedView> views = Stream.concat(QUERIES.stream(), LATER_QUERIES.stream())
                     .map(query ->
                             fixture.createView(query, random.nextBoolean(), random.nextInt(1, 4), random.nextInt(1, 4)))
                     .toList();

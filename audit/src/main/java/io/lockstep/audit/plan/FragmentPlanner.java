@@ -77,6 +77,11 @@ final class FragmentPlanner {
                 yield new Partitioned(
                         new Plan.Project(input.plan(), node.expressions()), input.findKeyIndexes(node.expressions()));
             }
+            case Plan.Window node -> {
+                List<Expression> keys = node.partitionColumns().stream().map(Plans.getColumnReferences(node)::get).toList();
+                Partitioned input = partitionBy(distribute(node.input()), keys, 0);
+                yield new Partitioned(Plans.mapInputs(plan, _ -> input.plan()), input.keyColumns());
+            }
             case Plan.Join node -> distributeJoin(node);
             case Plan.Aggregate node -> distributeAggregate(node);
             case Plan.Distinct(Plan input) ->

@@ -1,5 +1,7 @@
 package io.lockstep.projector.compiler;
 
+import io.lockstep.projector.operator.UnnestOperator;
+import io.lockstep.projector.operator.RankOperator;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.lockstep.projector.operator.FanOutBuffer;
@@ -160,6 +162,20 @@ final class FragmentBuilder {
                 rows.partitionColumns(),
                 resources -> new TopKOperator(
                         resources.context(), resources.state(), rows.createOperator(resources), window));
+    }
+
+    /** Keeps the rows of {@code input} whose rank in {@code window} is at most {@code maxRank}, and appends that rank. */
+    Fragment rank(Fragment input, Plan.Window window, long maxRank) {
+        Fragment rows = collocate(input, window.partitionColumns());
+        return new Fragment(rows.depth(), window.types(), rows.partitionColumns(),
+                resources -> new RankOperator(resources.context(), resources.state(), rows.createOperator(resources), window, maxRank));
+    }
+
+    /** The last column of {@code input} is the array. */
+    Fragment unnest(Fragment input, List<SqlType> outputTypes) {
+        int arrayColumn = input.columnCount() - 1;
+        return new Fragment(input.depth(), outputTypes, findPartitionColumns(input, input.getColumns().subList(0, arrayColumn)),
+                resources -> new UnnestOperator(resources.context(), input.createOperator(resources), arrayColumn));
     }
 
     Fragment join(Plan.JoinKind kind, JoinSide left, JoinSide right, Expression residual) {

@@ -1,5 +1,10 @@
 package io.lockstep.projector.compiler;
 
+import io.lockstep.sql.function.FunctionRegistry;
+import com.google.common.collect.Iterables;
+import io.lockstep.sql.plan.RankLimits;
+import io.lockstep.sql.function.AggregateFunction;
+import io.lockstep.sql.type.SqlType;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
@@ -25,7 +30,9 @@ import java.util.stream.Stream;
  * order a fan-out. It never affects the result, but a view replica applies neighbouring keys faster than random ones.
  */
 final class PlanCompiler {
-    private final FragmentBuilder builder;
+    private static final String ARRAY_TO_JSONB = FunctionRegistry.selectRevision(FunctionRegistry.getBySignature("to_jsonb(jsonb[])"), /* foldsUnicodeCase= */ false).getSignature();
+
+ private final FragmentBuilder builder;
 
     PlanCompiler(FragmentBuilder builder) {
         this.builder = builder;
@@ -54,6 +61,9 @@ final class PlanCompiler {
         return switch (plan) {
             case Plan.TableScan scan -> compileScan(scan, used);
             case Plan.Values values -> compileValues(values);
+            case Plan.Filter filter when filter.input() instanceof Plan.Window window ->
+                builder.filter(compileWindow(window, RankLimits.findMaxRank(filter)), filter.predicate());
+            case Plan.Unnest unnest -> compileUnnest(unnest, used);
             case Plan.Filter(Plan input, Expression predicate) ->
                 builder.filter(
                         compileColumns(input, Expressions.addReferencedColumns(used, List.of(predicate)), clustering),
@@ -162,19 +172,47 @@ final class PlanCompiler {
     private Fragment compileAggregate(Plan.Aggregate aggregate, BitSet used) {
         List<Expression> columns = new ArrayList<>(aggregate.groupKeys());
         for (AggregateCall call : aggregate.aggregates()) {
-            Expression argument = call.arguments().isEmpty()
-                    ? Expressions.TRUE
-                    : call.arguments().getFirst();
+            Expression argument = call.dependsOnOrder() ? packOrderedArguments(call, aggregate.input()) : Iterables.getFirst(call.arguments(), Expressions.TRUE);
             Expression ignored = new Expression.Literal(null, argument.type());
             if (!call.filter().equals(Expressions.TRUE)) {
                 argument = new Expression.Case(List.of(call.filter()), List.of(argument), ignored, argument.type());
             }
             columns.add(used.get(columns.size()) ? argument : ignored);
         }
-        return builder.aggregate(
-                compileProjection(aggregate.input(), columns, List.of()),
-                aggregate.groupKeys().size(),
-                aggregate.aggregates());
+        int keyCount = aggregate.groupKeys().size();
+        Fragment groups = builder.aggregate(compileProjection(aggregate.input(), columns, List.of()), keyCount, aggregate.aggregates());
+        // The accumulator of jsonb_agg gives an array, whose conversion can fail like any other expression.
+        List<Expression> outputs = new ArrayList<>(groups.getColumns());
+        for (int column = keyCount; column < outputs.size(); column++) {
+            if (aggregate.aggregates().get(column - keyCount).function() == AggregateFunction.JSONB_AGG) {
+                outputs.set(column, new Expression.Call(ARRAY_TO_JSONB, List.of(new Expression.Column(column, SqlType.JSONB.arrayType())), SqlType.JSONB));
+            }
+        }
+        return builder.project(groups, outputs);
+    }
+
+    private Fragment compileWindow(Plan.Window window, long maxRank) {
+        Fragment input = compile(window.input());
+        if (window.function() != Plan.RankFunction.ROW_NUMBER || maxRank != 1) {
+            return builder.rank(input, window, maxRank);
+        }
+        Fragment firstRows = builder.selectTopK(input, new TopKOperator.Window(Ints.toArray(window.partitionColumns()), window.order(), 0, 1));
+        List<Expression> columns = new ArrayList<>(firstRows.getColumns());
+        columns.add(new Expression.Literal(1L, SqlType.BIGINT));
+        return builder.project(firstRows, columns);
+    }
+
+    private Fragment compileUnnest(Plan.Unnest unnest, BitSet used) {
+        List<Expression> columns = new ArrayList<>(nullUnused(Plans.getColumnReferences(unnest.input()), used));
+        columns.add(unnest.array());
+        return builder.unnest(compileProjection(unnest.input(), columns, List.of()), unnest.types());
+    }
+
+    /** The array mixes types, which only its accumulator reads. */
+    private static Expression packOrderedArguments(AggregateCall call, Plan input) {
+        List<Expression> fields = new ArrayList<>(call.arguments());
+        call.order().forEach(key -> fields.add(Plans.getColumnReferences(input).get(key.column())));
+        return new Expression.ArrayConstructor(fields, SqlType.TEXT.arrayType());
     }
 
     private Fragment compileLimit(Plan.Limit limit) {

@@ -19,7 +19,10 @@ public final class RowBuffer {
         return fields;
     }
 
-    public PackedRow finishRow() {
+    /** Returns the writer of the row that has been started. */
+ ByteWriter fields() { return fields; }
+
+ public PackedRow finishRow() {
         return row.wrapLazily(fields.array(), 0, fields.size());
     }
 

@@ -1,5 +1,6 @@
 package io.lockstep.protocol.layout;
 
+import io.lockstep.sql.plan.UniqueKeys;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;

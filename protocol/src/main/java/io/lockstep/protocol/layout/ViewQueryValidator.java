@@ -1,5 +1,6 @@
 package io.lockstep.protocol.layout;
 
+import io.lockstep.sql.plan.RankLimits;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
@@ -13,22 +14,31 @@ import io.lockstep.sql.type.TypeKind;
 
 /** Refuses view queries whose result is not a function of the tables alone, or that have no incremental form. */
 public final class ViewQueryValidator {
-    private ViewQueryValidator() {}
+    /** A change of one row can renumber this many others. */
+ private static final int MAX_RANK = 1000;
+
+ private ViewQueryValidator() {}
 
     /** Throws {@link SqlException} unless the projector can maintain {@code query}. */
     public static void validate(Plan query) {
-        Plans.forEachNode(query, node -> {
+        if (query instanceof Plan.Window) {
+ throw refuseUnboundedRank();
+ }
+ Plans.forEachNode(query, node -> {
             Plans.getExpressions(node).forEach(ViewQueryValidator::validateExpression);
             validateNode(node);
         });
     }
 
     private static void validateNode(Plan node) {
+        boolean isRankBounded = node instanceof Plan.Filter filter && RankLimits.findMaxRank(filter) <= MAX_RANK;
+        if (!isRankBounded && Plans.getInputs(node).stream().anyMatch(Plan.Window.class::isInstance)) {
+            throw refuseUnboundedRank();
+        }
         switch (node) {
             case Plan.Recursion _ -> throw refuse("WITH RECURSIVE");
             case Plan.SystemScan scan -> throw refuse("reading the system relation " + scan.name());
-            case Plan.Unnest _ -> throw refuse("a set-returning function");
-            case Plan.Window _ -> throw refuse("a window function or DISTINCT ON");
+            
             case Plan.Aggregate aggregate -> aggregate.aggregates().forEach(ViewQueryValidator::validateAggregate);
             case Plan.Limit limit -> {
                 RowCountClause.LIMIT.evaluate(limit.count(), EvaluationContext.EMPTY);
@@ -41,7 +51,8 @@ public final class ViewQueryValidator {
     private static void validateExpression(Expression expression) {
         Expressions.getChildren(expression).forEach(ViewQueryValidator::validateExpression);
         if (expression instanceof Expression.Subquery) {
-            throw refuse("a subquery in an expression").withHint("Rewrite it as a join to a subquery in FROM.");
+            throw refuse("this subquery in an expression").withHint(
+ "It may use the outer row in equalities of its WHERE clause. A scalar subquery must be an aggregate, have LIMIT 1 or select by a primary key. Otherwise rewrite it as a join.");
         }
         if (expression instanceof Expression.Parameter) {
             throw refuse("a statement parameter");
@@ -60,7 +71,7 @@ public final class ViewQueryValidator {
 
     private static void validateAggregate(AggregateCall call) {
         switch (call.function()) {
-            case COUNT, MIN, MAX, BOOL_AND, BOOL_OR -> {}
+            case COUNT, MIN, MAX, BOOL_AND, BOOL_OR, STRING_AGG, ARRAY_AGG, JSONB_AGG -> {}
             case SUM, AVG -> {
                 SqlType type = call.arguments().getFirst().type();
                 if (!type.isInteger() && !type.is(TypeKind.NUMERIC)) {
@@ -69,8 +80,13 @@ public final class ViewQueryValidator {
                                     "Cast the argument to numeric, whose sum does not depend on the order of the rows.");
                 }
             }
-            default -> throw refuse("aggregate " + call.function().getSqlName());
+            
         }
+    }
+
+    private static SqlException refuseUnboundedRank() {
+        return refuse("a window function without a bound of at most " + MAX_RANK + " on its result")
+                .withHint("Compute one window function in a subquery, and filter it outside, as in WHERE rank <= 10.");
     }
 
     private static SqlException refuse(String construct) {

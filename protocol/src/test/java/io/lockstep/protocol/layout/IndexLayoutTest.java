@@ -1,5 +1,6 @@
 package io.lockstep.protocol.layout;
 
+import io.lockstep.sql.plan.UniqueKeys;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -98,7 +99,7 @@ class IndexLayoutTest {
             SELECT id, now() FROM orders                   | now()
             SELECT id FROM orders WHERE random() < 0.5     | random()
             SELECT sum(weight) FROM products               | sum(double precision)
-            SELECT array_agg(id) FROM orders               | array_agg
+            SELECT rank() OVER (ORDER BY id) FROM orders   | window function
             SELECT (SELECT max(id) FROM orders) AS last_id | subquery
             """)
     void validatorNamesWhatCannotBeMaintained(String query, String construct) {

@@ -1,5 +1,6 @@
 package io.lockstep.sql.analyzer;
 
+import io.lockstep.sql.plan.LateralJoin;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -79,6 +80,7 @@ final class FromBinder {
                                 named.alias(),
                                 named.name().name());
                     }
+                    case FromItem.Derived derived when derived.isLateral() -> bindLateral(NO_SOURCE, derived, null);
                     case FromItem.Derived derived ->
                         createSource(new QueryBinder(analysis, scope).bind(derived.query()), derived.alias(), null);
                     case FromItem.TableFunction function -> bindFunction(NO_SOURCE, function);
@@ -118,20 +120,52 @@ final class FromBinder {
 
     /** Returns whether the arguments read {@code input}, the latest items. Refuses a reference to any earlier item. */
     private boolean checkLateralReferences(Source input, Term.Call call) {
-        int inputWidth = input.plan().types().size();
+        TermBinder terms = new TermBinder(analysis, createLateralScope(input), "functions in FROM");
+        return checkLateralReferences(input, terms.bindAll(call.arguments()), call.name());
+    }
+
+    private static boolean checkLateralReferences(Source input, List<Expression> references, String itemName) {
+        BitSet columns = Expressions.addReferencedColumns(new BitSet(), references);
+        if (columns.length() > input.plan().types().size()) {
+            throw SqlException.unsupported("a lateral reference of " + itemName + " in an outer, USING or nested join");
+        }
+        return !columns.isEmpty();
+    }
+
+    /** The fields of the items before {@code input} follow its columns. */
+    private Scope createLateralScope(Source input) {
         List<Scope.Field> otherFields = precedingFields.stream()
                 .filter(field ->
                         input.fields().stream().noneMatch(own -> Objects.equals(own.qualifier(), field.qualifier())))
-                .map(field -> field.shiftColumns(inputWidth))
+                .map(field -> field.shiftColumns(input.plan().types().size()))
                 .toList();
-        TermBinder terms =
-                new TermBinder(analysis, scope.withFields(concat(input.fields(), otherFields)), "functions in FROM");
-        BitSet columns = Expressions.addReferencedColumns(new BitSet(), terms.bindAll(call.arguments()));
-        if (columns.length() > inputWidth) {
-            throw SqlException.unsupported(
-                    "a lateral reference of " + call.name() + " in an outer, USING or nested join");
+        return scope.withFields(concat(input.fields(), otherFields));
+    }
+
+    /** Joins each row of {@code input} with a subquery that may read it. {@code join} is null if there is no input. */
+    private Source bindLateral(Source input, FromItem.Derived derived, FromItem.@Nullable Joined join) {
+        var correlation = new Scope.Correlation(createLateralScope(input));
+        BoundQuery query = new QueryBinder(analysis, new Scope(List.of(), correlation, scope.commonTables())).bind(derived.query());
+        checkLateralReferences(input, correlation.arguments, "a subquery");
+        LateralJoin lateral = LateralJoin.tryCreate(query.plan(), correlation.arguments);
+        if (lateral == null) {
+            throw SqlException.unsupported("this LATERAL subquery")
+                    .withHint("It may use the outer row in its select list and in equalities of its WHERE clause, with a constant LIMIT and no volatile function.");
         }
-        return !columns.isEmpty();
+        Source right = createSource(query, derived.alias(), null);
+        List<Scope.Field> fields = concat(input.fields(), placeAfter(right, input));
+        boolean isLeftJoin = join != null && join.type() == FromItem.JoinType.LEFT;
+        if (isLeftJoin) {
+            markOuterJoined(right.fields());
+        }
+        return new Source(lateral.join(input.plan(), isLeftJoin, join == null ? Expressions.TRUE : bindCondition(join, fields)), fields);
+    }
+
+    private void markOuterJoined(List<Scope.Field> nullableFields) {
+        nullableFields.stream()
+                .map(Scope.Field::qualifier)
+                .filter(Objects::nonNull)
+                .forEach(analysis.getOuterJoinedAliases()::add);
     }
 
     /** Joins each row of {@code input}, whose columns the arguments may read, with the function's rows. */
@@ -209,6 +243,9 @@ final class FromBinder {
             Source product = bindFunction(left, function);
             return new Source(new Plan.Filter(product.plan(), bindCondition(join, product.fields())), product.fields());
         }
+        if (join.right() instanceof FromItem.Derived derived && derived.isLateral() && !join.isNatural() && join.usingColumns().isEmpty()) {
+            return analysis.descend(() -> bindLateral(left, derived, join));
+        }
         Source right = bind(join.right());
         boolean isSwapped = join.type() == FromItem.JoinType.RIGHT;
         List<Scope.Field> nullableFields = switch (join.type()) {
@@ -217,10 +254,7 @@ final class FromBinder {
             case RIGHT -> left.fields();
             case FULL -> concat(left.fields(), right.fields());
         };
-        nullableFields.stream()
-                .map(Scope.Field::qualifier)
-                .filter(Objects::nonNull)
-                .forEach(analysis.getOuterJoinedAliases()::add);
+ markOuterJoined(nullableFields);
         List<Scope.Field> leftFields = new ArrayList<>(isSwapped ? placeAfter(left, right) : left.fields());
         List<Scope.Field> rightFields = new ArrayList<>(isSwapped ? right.fields() : placeAfter(right, left));
         List<Expression> conjuncts = Lists.newArrayList(bindCondition(join, concat(leftFields, rightFields)));

@@ -68,7 +68,7 @@ final class FromConverter {
                     join.getChild("tableReference"),
                     right -> new FromItem.Joined(type, left, right, null, List.of(), isNatural));
         }
-        if (type != FromItem.JoinType.INNER) {
+        if (type == FromItem.JoinType.RIGHT || type == FromItem.JoinType.FULL) {
             join.getChild("tableReference").createCursor().rejectUnsupported("lateral");
         }
         FromItem right = convert(join.getChild("tableReference"), UnaryOperator.identity());
@@ -80,12 +80,10 @@ final class FromConverter {
 
     private static FromItem parseItem(TokenCursor tokens) {
         // A function may refer to earlier items with or without the keyword.
-        if (tokens.accept("lateral") && tokens.isAt("(")) {
-            throw tokens.createUnsupportedError("a LATERAL subquery");
-        }
+        boolean isLateral = tokens.accept("lateral");
         tokens.rejectUnsupported("rows", "from");
         if (tokens.isAt("(")) {
-            return new FromItem.Derived(QueryConverter.parseSubquery(tokens), parseAlias(tokens));
+            return new FromItem.Derived(QueryConverter.parseSubquery(tokens), isLateral, parseAlias(tokens));
         }
         if (tokens.peek(tokens.peek(1).is(".") ? 3 : 1).is("(")) {
             if (!(PrimaryTermParser.parse(tokens) instanceof Term.Call call)) {

@@ -18,6 +18,11 @@ public record AggregateCall(
         Expression filter,
         List<SortKey> order,
         SqlType type) {
+    /** Returns whether the result lists the arguments in the order of the rows. */
+    public boolean dependsOnOrder() {
+        return function == AggregateFunction.STRING_AGG || function == AggregateFunction.ARRAY_AGG || function == AggregateFunction.JSONB_AGG;
+    }
+
     public boolean isVolatile() {
         return Expressions.isVolatile(filter) || arguments.stream().anyMatch(Expressions::isVolatile);
     }

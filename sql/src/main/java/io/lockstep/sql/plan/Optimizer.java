@@ -46,7 +46,7 @@ public final class Optimizer {
 
     /**
      * Optimizes the definition of a view. A view is unordered, so a sort remains only below a limit, and there it is
-     * made total: every index of the view and every view above it must select the same rows among ties.
+     * made total: every index of the view and every view above it must select the same rows among ties. The same holds for {@code row_number} and for ordered aggregates.
      */
     public static Plan optimizeView(Plan plan) {
         Plan optimized = optimize(SubqueryDecorrelator.decorrelate(plan));
@@ -56,6 +56,12 @@ public final class Optimizer {
     private static Plan normalizeSorts(Plan plan) {
         if (plan instanceof Plan.Sort sort) {
             return normalizeSorts(sort.input());
+        }
+        if (plan instanceof Plan.Window window && window.function() == Plan.RankFunction.ROW_NUMBER) {
+            return new Plan.Window(normalizeSorts(window.input()), window.function(), window.partitionColumns(), TieBreaker.completeOrder(window.order(), window.input()));
+        }
+        if (plan instanceof Plan.Aggregate aggregate && aggregate.aggregates().stream().anyMatch(AggregateCall::dependsOnOrder)) {
+            return Plans.mapInputs(TieBreaker.completeOrders(aggregate), Optimizer::normalizeSorts);
         }
         if (!(plan instanceof Plan.Limit limit)) {
             return Plans.mapInputs(plan, Optimizer::normalizeSorts);

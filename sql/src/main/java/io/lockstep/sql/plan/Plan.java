@@ -208,7 +208,7 @@ public sealed interface Plan extends EncodedAs<StoredPlan> {
         DENSE_RANK
     }
 
-    /** Appends each row's bigint rank within its partition. Views contain none. */
+    /** Appends each row's bigint rank within its partition. In a view, the filter above it bounds the rank. */
     record Window(Plan input, RankFunction function, List<Integer> partitionColumns, List<SortKey> order)
             implements Plan {
         @Override

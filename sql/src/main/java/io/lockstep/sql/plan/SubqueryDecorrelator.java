@@ -1,5 +1,9 @@
 package io.lockstep.sql.plan;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
@@ -9,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites the filter conjuncts {@code [NOT] EXISTS (...)} and {@code IN (SELECT ...)} as joins, which a view can
- * maintain. It handles subqueries that read the outer row only in equalities of their WHERE clause.
+ * maintain. It handles subqueries that read the outer row only in equalities of their WHERE clause. Scalar subqueries, and
+ * {@code EXISTS} elsewhere, become a {@link LateralJoin}.
  */
 final class SubqueryDecorrelator {
     private final List<Expression> outerKeys = new ArrayList<>();
@@ -19,7 +24,59 @@ final class SubqueryDecorrelator {
 
     /** Requires that neither {@code plan} nor its subqueries are optimized yet. */
     static Plan decorrelate(Plan plan) {
-        Plan node = Plans.mapInputs(plan, SubqueryDecorrelator::decorrelate);
+        return joinValueSubqueries(convertFilters(plan));
+    }
+
+    private static Plan joinValueSubqueries(Plan plan) {
+        Plan node = Plans.mapInputs(plan, SubqueryDecorrelator::joinValueSubqueries);
+        if (!(node instanceof Plan.Project || node instanceof Plan.Filter || node instanceof Plan.Aggregate || node instanceof Plan.Unnest)) {
+            return node;
+        }
+        Set<Expression.Subquery> subqueries = new LinkedHashSet<>();
+        Plans.getExpressions(node).forEach(root -> Expressions.forEachNode(root, expression -> {
+            if (expression instanceof Expression.Subquery subquery) {
+                subqueries.add(subquery);
+            }
+        }));
+        Plan original = Plans.getInputs(node).getFirst();
+        Plan input = original;
+        Map<Expression, Expression> values = new HashMap<>();
+        for (Expression.Subquery subquery : subqueries) {
+            LateralJoin join = createValueJoin(subquery);
+            if (join != null) {
+                // The join's subquery may contain further ones.
+                input = decorrelate(join.join(input, /* keepsUnmatchedRows= */ true, Expressions.TRUE));
+                Expression value = Plans.getColumnReferences(input).getLast();
+                values.put(subquery, subquery.kind() == Expression.SubqueryKind.EXISTS ? new Expression.Not(new Expression.IsNull(value)) : value);
+            }
+        }
+        if (values.isEmpty()) {
+            return node;
+        }
+        Plan joined = input;
+        Plan result = Plans.mapInputs(
+                Plans.mapExpressions(node, root -> Expressions.rewrite(root, expression -> values.getOrDefault(expression, expression))), _ -> joined);
+        if (node instanceof Plan.Project || node instanceof Plan.Aggregate) {
+            return result;
+        }
+        List<Expression> columns = new ArrayList<>(Plans.getColumnReferences(result));
+        columns.subList(original.types().size(), joined.types().size()).clear();
+        return new Plan.Project(result, columns);
+    }
+
+    private static @Nullable LateralJoin createValueJoin(Expression.Subquery subquery) {
+        return switch (subquery.kind()) {
+            case EXISTS -> LateralJoin.tryCreateExistence(subquery.plan(), subquery.arguments());
+            case SCALAR -> {
+                LateralJoin join = LateralJoin.tryCreate(subquery.plan(), subquery.arguments());
+                yield join != null && join.hasOneRowAtMost() ? join : null;
+            }
+            case ARRAY -> null;
+        };
+    }
+
+    private static Plan convertFilters(Plan plan) {
+        Plan node = Plans.mapInputs(plan, SubqueryDecorrelator::convertFilters);
         if (!(node instanceof Plan.Filter filter)) {
             return node;
         }
@@ -88,7 +145,7 @@ final class SubqueryDecorrelator {
                 || Plans.isCorrelated(rows)) {
             return null;
         }
-        Plan keys = new Plan.Aggregate(decorrelate(rows), innerKeys, List.of());
+        Plan keys = new Plan.Aggregate(convertFilters(rows), innerKeys, List.of());
         Plan join = new Plan.Join(
                 isNegated ? Plan.JoinKind.LEFT : Plan.JoinKind.INNER,
                 input,

@@ -37,7 +37,7 @@ final class AnalyzerTest {
             SELECT DISTINCT ON (id) generate_series(1, 2) FROM p ORDER BY id | DISTINCT ON
             SELECT * INTO n FROM p | INTO
             SELECT * FROM p TABLESAMPLE system (1) | TABLESAMPLE
-            SELECT * FROM p, LATERAL (SELECT p.id) s | LATERAL
+            SELECT * FROM p, LATERAL (SELECT 1 FROM generate_series(1, 3) g WHERE g < p.id) s | LATERAL
             SELECT * FROM p WINDOW w AS (ORDER BY id) | WINDOW
             SELECT sum(id) OVER () FROM p | window function sum
             SELECT id FROM p GROUP BY ROLLUP (id) | ROLLUP

@@ -36,7 +36,7 @@ final class GroupLayout {
             case AVG -> new AverageAccumulator(createSum(call), new CountAccumulator(this));
             case MIN, BOOL_AND -> new ExtremumAccumulator(context, new SortedMultiset(state), false);
             case MAX, BOOL_OR -> new ExtremumAccumulator(context, new SortedMultiset(state), true);
-            default -> throw new IllegalArgumentException("aggregate " + call.function() + " has no retraction");
+            case STRING_AGG, ARRAY_AGG, JSONB_AGG -> new ListAccumulator(context, new SortedMultiset(state), call);
         };
         return call.isDistinct()
                 ? new DistinctAccumulator(context, new SortedMultiset(state), accumulator)

@@ -1,22 +1,21 @@
-package io.lockstep.protocol.layout;
+package io.lockstep.sql.plan;
 
 import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
-import io.lockstep.sql.plan.Plan;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Infers uniqueness from primary keys, GROUP BY and DISTINCT. Two nulls count as equal values. */
-final class UniqueKeys {
+/** Infers uniqueness from primary keys, GROUP BY and DISTINCT [ON]. Two nulls count as equal values. */
+public final class UniqueKeys {
     /** A join may test its input twice, so a chain of joins takes exponential time without these results. */
     private final IdentityHashMap<Plan, Map<BitSet, Boolean>> resultsByPlan = new IdentityHashMap<>();
 
     /** Returns whether no two rows of {@code plan} can have equal values for all of {@code expressions}. */
-    boolean isUnique(Plan plan, List<Expression> expressions) {
+    public boolean isUnique(Plan plan, List<Expression> expressions) {
         return isUnique(plan, getPlainColumns(expressions));
     }
 
@@ -34,7 +33,9 @@ final class UniqueKeys {
                                 .mapToObj(scan.columns()::get)
                                 .toList()
                                 .containsAll(scan.table().primaryKey());
+            case Plan.Filter filter when selectsOneRowPerValue(filter, columns) -> true;
             case Plan.Filter filter -> isUnique(filter.input(), addConstantColumns(columns, filter.predicate()));
+            case Plan.Window window -> isUnique(window.input(), columns.get(0, window.input().types().size()));
             case Plan.Project project ->
                 isUnique(
                         project.input(),
@@ -48,6 +49,13 @@ final class UniqueKeys {
             case Plan.Join join -> isUniqueJoin(join, columns);
             default -> false;
         };
+    }
+
+    private static boolean selectsOneRowPerValue(Plan.Filter filter, BitSet columns) {
+        return filter.input() instanceof Plan.Window window
+                && window.function() == Plan.RankFunction.ROW_NUMBER
+                && RankLimits.findMaxRank(filter) <= 1
+                && window.partitionColumns().stream().allMatch(columns::get);
     }
 
     private boolean isUniqueGrouping(Plan.Aggregate aggregate, BitSet groupColumns) {
