@@ -56,6 +56,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Letting flat views catch up](design/merged-cuts.md)
 - [Deferring the fan-outs of a burst](design/fan-out-backlogs.md)
 - [Sorting and filtering by a joined column](design/joined-sort-keys.md)
+- [Ranks, subqueries and lists in views](design/page-views.md)
 - [Backpressure from views](design/backpressure.md)
 - [One dataflow per index](design/dataflow-per-index.md)
 - [Factorised against flat joins](design/factorised-against-flat.md)

@@ -78,7 +78,9 @@ final class FragmentPlanner {
                         new Plan.Project(input.plan(), node.expressions()), input.findKeyIndexes(node.expressions()));
             }
             case Plan.Window node -> {
-                List<Expression> keys = node.partitionColumns().stream().map(Plans.getColumnReferences(node)::get).toList();
+                List<Expression> keys = node.partitionColumns().stream()
+                        .map(Plans.getColumnReferences(node)::get)
+                        .toList();
                 Partitioned input = partitionBy(distribute(node.input()), keys, 0);
                 yield new Partitioned(Plans.mapInputs(plan, _ -> input.plan()), input.keyColumns());
             }

@@ -1,7 +1,5 @@
 package io.lockstep.projector.compiler;
 
-import io.lockstep.projector.operator.UnnestOperator;
-import io.lockstep.projector.operator.RankOperator;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.lockstep.projector.operator.FanOutBuffer;
@@ -10,9 +8,11 @@ import io.lockstep.projector.operator.KeyEncoder;
 import io.lockstep.projector.operator.MapOperator;
 import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.Projection;
+import io.lockstep.projector.operator.RankOperator;
 import io.lockstep.projector.operator.SingleRowOperator;
 import io.lockstep.projector.operator.TopKOperator;
 import io.lockstep.projector.operator.UnionOperator;
+import io.lockstep.projector.operator.UnnestOperator;
 import io.lockstep.projector.operator.UpdatePairingOperator;
 import io.lockstep.projector.operator.aggregate.AggregateOperator;
 import io.lockstep.projector.stage.StageOutput;
@@ -167,14 +167,21 @@ final class FragmentBuilder {
     /** Keeps the rows of {@code input} whose rank in {@code window} is at most {@code maxRank}, and appends that rank. */
     Fragment rank(Fragment input, Plan.Window window, long maxRank) {
         Fragment rows = collocate(input, window.partitionColumns());
-        return new Fragment(rows.depth(), window.types(), rows.partitionColumns(),
-                resources -> new RankOperator(resources.context(), resources.state(), rows.createOperator(resources), window, maxRank));
+        return new Fragment(
+                rows.depth(),
+                window.types(),
+                rows.partitionColumns(),
+                resources -> new RankOperator(
+                        resources.context(), resources.state(), rows.createOperator(resources), window, maxRank));
     }
 
     /** The last column of {@code input} is the array. */
     Fragment unnest(Fragment input, List<SqlType> outputTypes) {
         int arrayColumn = input.columnCount() - 1;
-        return new Fragment(input.depth(), outputTypes, findPartitionColumns(input, input.getColumns().subList(0, arrayColumn)),
+        return new Fragment(
+                input.depth(),
+                outputTypes,
+                findPartitionColumns(input, input.getColumns().subList(0, arrayColumn)),
                 resources -> new UnnestOperator(resources.context(), input.createOperator(resources), arrayColumn));
     }
 

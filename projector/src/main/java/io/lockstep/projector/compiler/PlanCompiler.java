@@ -1,10 +1,5 @@
 package io.lockstep.projector.compiler;
 
-import io.lockstep.sql.function.FunctionRegistry;
-import com.google.common.collect.Iterables;
-import io.lockstep.sql.plan.RankLimits;
-import io.lockstep.sql.function.AggregateFunction;
-import io.lockstep.sql.type.SqlType;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
@@ -13,11 +8,15 @@ import io.lockstep.projector.operator.UnionOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.expression.RowCountClause;
+import io.lockstep.sql.function.AggregateFunction;
 import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.function.FunctionRegistry;
 import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.RankLimits;
 import io.lockstep.sql.plan.SortKey;
+import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -30,9 +29,11 @@ import java.util.stream.Stream;
  * order a fan-out. It never affects the result, but a view replica applies neighbouring keys faster than random ones.
  */
 final class PlanCompiler {
-    private static final String ARRAY_TO_JSONB = FunctionRegistry.selectRevision(FunctionRegistry.getBySignature("to_jsonb(jsonb[])"), /* foldsUnicodeCase= */ false).getSignature();
+    private static final String ARRAY_TO_JSONB = FunctionRegistry.selectRevision(
+                    FunctionRegistry.getBySignature("to_jsonb(jsonb[])"), /* foldsUnicodeCase= */ false)
+            .getSignature();
 
- private final FragmentBuilder builder;
+    private final FragmentBuilder builder;
 
     PlanCompiler(FragmentBuilder builder) {
         this.builder = builder;
@@ -61,7 +62,8 @@ final class PlanCompiler {
         return switch (plan) {
             case Plan.TableScan scan -> compileScan(scan, used);
             case Plan.Values values -> compileValues(values);
-            case Plan.Filter filter when filter.input() instanceof Plan.Window window ->
+            case Plan.Filter filter
+            when filter.input() instanceof Plan.Window window ->
                 builder.filter(compileWindow(window, RankLimits.findMaxRank(filter)), filter.predicate());
             case Plan.Unnest unnest -> compileUnnest(unnest, used);
             case Plan.Filter(Plan input, Expression predicate) ->
@@ -172,7 +174,9 @@ final class PlanCompiler {
     private Fragment compileAggregate(Plan.Aggregate aggregate, BitSet used) {
         List<Expression> columns = new ArrayList<>(aggregate.groupKeys());
         for (AggregateCall call : aggregate.aggregates()) {
-            Expression argument = call.dependsOnOrder() ? packOrderedArguments(call, aggregate.input()) : Iterables.getFirst(call.arguments(), Expressions.TRUE);
+            Expression argument = call.dependsOnOrder()
+                    ? packOrderedArguments(call, aggregate.input())
+                    : call.arguments().stream().findFirst().orElse(Expressions.TRUE);
             Expression ignored = new Expression.Literal(null, argument.type());
             if (!call.filter().equals(Expressions.TRUE)) {
                 argument = new Expression.Case(List.of(call.filter()), List.of(argument), ignored, argument.type());
@@ -180,12 +184,18 @@ final class PlanCompiler {
             columns.add(used.get(columns.size()) ? argument : ignored);
         }
         int keyCount = aggregate.groupKeys().size();
-        Fragment groups = builder.aggregate(compileProjection(aggregate.input(), columns, List.of()), keyCount, aggregate.aggregates());
+        Fragment groups = builder.aggregate(
+                compileProjection(aggregate.input(), columns, List.of()), keyCount, aggregate.aggregates());
         // The accumulator of jsonb_agg gives an array, whose conversion can fail like any other expression.
         List<Expression> outputs = new ArrayList<>(groups.getColumns());
         for (int column = keyCount; column < outputs.size(); column++) {
             if (aggregate.aggregates().get(column - keyCount).function() == AggregateFunction.JSONB_AGG) {
-                outputs.set(column, new Expression.Call(ARRAY_TO_JSONB, List.of(new Expression.Column(column, SqlType.JSONB.arrayType())), SqlType.JSONB));
+                outputs.set(
+                        column,
+                        new Expression.Call(
+                                ARRAY_TO_JSONB,
+                                List.of(new Expression.Column(column, SqlType.JSONB.arrayType())),
+                                SqlType.JSONB));
             }
         }
         return builder.project(groups, outputs);
@@ -196,7 +206,8 @@ final class PlanCompiler {
         if (window.function() != Plan.RankFunction.ROW_NUMBER || maxRank != 1) {
             return builder.rank(input, window, maxRank);
         }
-        Fragment firstRows = builder.selectTopK(input, new TopKOperator.Window(Ints.toArray(window.partitionColumns()), window.order(), 0, 1));
+        Fragment firstRows = builder.selectTopK(
+                input, new TopKOperator.Window(Ints.toArray(window.partitionColumns()), window.order(), 0, 1));
         List<Expression> columns = new ArrayList<>(firstRows.getColumns());
         columns.add(new Expression.Literal(1L, SqlType.BIGINT));
         return builder.project(firstRows, columns);

@@ -1,14 +1,14 @@
 package io.lockstep.projector.operator;
 
-import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.storage.PackedRow;
-import io.lockstep.storage.RowCodec;
+import com.google.common.primitives.Ints;
 import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
-import io.lockstep.sql.plan.Plan;
-import com.google.common.primitives.Ints;
-import java.util.Arrays;
 import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.storage.PackedRow;
+import io.lockstep.storage.RowCodec;
+import java.util.Arrays;
 
 /**
  * Appends {@code row_number}, {@code rank} or {@code dense_rank} to the rows of each group whose rank is at most a bound.
@@ -117,7 +117,8 @@ public final class RankOperator extends Operator {
             if (select(publishedTiers).seekCeiling(tier.array(), tier.size())) {
                 publishedTiers.copyElement(position);
             }
-            isEmitted = Arrays.equals(position.array(), 0, Math.max(0, position.size() - Long.BYTES), tier.array(), 0, tier.size());
+            isEmitted = Arrays.equals(
+                    position.array(), 0, Math.max(0, position.size() - Long.BYTES), tier.array(), 0, tier.size());
             if (isEmitted) {
                 row.copyAllFields(output.startRow());
             }
@@ -156,8 +157,12 @@ public final class RankOperator extends Operator {
         scratch.writeBytes(tier.array(), 0, tier.size());
         scratch.writeLong(rank);
         context.countBytes(scratch.size());
-        int order = !hasPublished ? 1 : tier.size() == 0 ? -1
-                : Arrays.compareUnsigned(position.array(), 0, position.size(), scratch.array(), 0, scratch.size());
+        int order = !hasPublished
+                ? 1
+                : tier.size() == 0
+                        ? -1
+                        : Arrays.compareUnsigned(
+                                position.array(), 0, position.size(), scratch.array(), 0, scratch.size());
         if (order >= 0) {
             position.reset();
             position.writeBytes(scratch.array(), 0, scratch.size());
@@ -165,7 +170,8 @@ public final class RankOperator extends Operator {
         }
         if (order != 0) {
             select(publishedTiers).add(position, Integer.signum(order));
-            boolean hasRows = function == Plan.RankFunction.ROW_NUMBER || select(tierRows, position, position.size() - Long.BYTES).seekFirst();
+            boolean hasRows = function == Plan.RankFunction.ROW_NUMBER
+                    || select(tierRows, position, position.size() - Long.BYTES).seekFirst();
             emittedSign = hasRows ? Integer.signum(order) : 0;
         }
     }
@@ -190,7 +196,11 @@ public final class RankOperator extends Operator {
         if (function == Plan.RankFunction.ROW_NUMBER) {
             int size = position.size();
             position.setSize(size - Long.BYTES);
-            output.startRow().writeBytes(position.array(), SortedElements.getRowOffset(position), SortedElements.getRowLength(position));
+            output.startRow()
+                    .writeBytes(
+                            position.array(),
+                            SortedElements.getRowOffset(position),
+                            SortedElements.getRowLength(position));
             position.setSize(size);
             emittedSign = 0;
         } else {
@@ -203,7 +213,8 @@ public final class RankOperator extends Operator {
 
     /** Appends the rank of the tier at {@link #position}. */
     private PollResult finishOutput(long weight) {
-        RowCodec.writeLong(output.fields(), new ByteReader(position.array(), position.size() - Long.BYTES, Long.BYTES).readLong());
+        RowCodec.writeLong(
+                output.fields(), new ByteReader(position.array(), position.size() - Long.BYTES, Long.BYTES).readLong());
         context.countBytes(output.fields().size());
         return emit(output.finishRow(), weight);
     }

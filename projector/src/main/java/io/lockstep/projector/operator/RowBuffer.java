@@ -20,9 +20,11 @@ public final class RowBuffer {
     }
 
     /** Returns the writer of the row that has been started. */
- ByteWriter fields() { return fields; }
+    ByteWriter fields() {
+        return fields;
+    }
 
- public PackedRow finishRow() {
+    public PackedRow finishRow() {
         return row.wrapLazily(fields.array(), 0, fields.size());
     }
 

@@ -31,7 +31,9 @@ public final class UnnestOperator extends Operator {
             }
             PackedRow row = input.row();
             endOffset = RowCodec.skipField(row.array(), row.getFieldOffset(arrayColumn));
-            elementOffset = row.isNull(arrayColumn) ? endOffset : RowCodec.payloadOffset(row.array(), row.getFieldOffset(arrayColumn));
+            elementOffset = row.isNull(arrayColumn)
+                    ? endOffset
+                    : RowCodec.payloadOffset(row.array(), row.getFieldOffset(arrayColumn));
             position = 0;
         }
         if (context.shouldYield()) {

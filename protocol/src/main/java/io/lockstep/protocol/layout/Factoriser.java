@@ -1,11 +1,11 @@
 package io.lockstep.protocol.layout;
 
-import io.lockstep.sql.plan.UniqueKeys;
 import io.lockstep.protocol.layout.Factorisation.DeferredJoin;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.UniqueKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,12 +1,12 @@
 package io.lockstep.protocol.layout;
 
-import io.lockstep.sql.plan.UniqueKeys;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
+import io.lockstep.sql.plan.UniqueKeys;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,6 +1,5 @@
 package io.lockstep.protocol.layout;
 
-import io.lockstep.sql.plan.RankLimits;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
@@ -9,22 +8,23 @@ import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.RankLimits;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
 
 /** Refuses view queries whose result is not a function of the tables alone, or that have no incremental form. */
 public final class ViewQueryValidator {
     /** A change of one row can renumber this many others. */
- private static final int MAX_RANK = 1000;
+    private static final int MAX_RANK = 1000;
 
- private ViewQueryValidator() {}
+    private ViewQueryValidator() {}
 
     /** Throws {@link SqlException} unless the projector can maintain {@code query}. */
     public static void validate(Plan query) {
         if (query instanceof Plan.Window) {
- throw refuseUnboundedRank();
- }
- Plans.forEachNode(query, node -> {
+            throw refuseUnboundedRank();
+        }
+        Plans.forEachNode(query, node -> {
             Plans.getExpressions(node).forEach(ViewQueryValidator::validateExpression);
             validateNode(node);
         });
@@ -38,7 +38,7 @@ public final class ViewQueryValidator {
         switch (node) {
             case Plan.Recursion _ -> throw refuse("WITH RECURSIVE");
             case Plan.SystemScan scan -> throw refuse("reading the system relation " + scan.name());
-            
+
             case Plan.Aggregate aggregate -> aggregate.aggregates().forEach(ViewQueryValidator::validateAggregate);
             case Plan.Limit limit -> {
                 RowCountClause.LIMIT.evaluate(limit.count(), EvaluationContext.EMPTY);
@@ -51,8 +51,9 @@ public final class ViewQueryValidator {
     private static void validateExpression(Expression expression) {
         Expressions.getChildren(expression).forEach(ViewQueryValidator::validateExpression);
         if (expression instanceof Expression.Subquery) {
-            throw refuse("this subquery in an expression").withHint(
- "It may use the outer row in equalities of its WHERE clause. A scalar subquery must be an aggregate, have LIMIT 1 or select by a primary key. Otherwise rewrite it as a join.");
+            throw refuse("this subquery in an expression")
+                    .withHint(
+                            "It may use the outer row in equalities of its WHERE clause. A scalar subquery must be an aggregate, have LIMIT 1 or select by a primary key. Otherwise rewrite it as a join.");
         }
         if (expression instanceof Expression.Parameter) {
             throw refuse("a statement parameter");
@@ -80,7 +81,6 @@ public final class ViewQueryValidator {
                                     "Cast the argument to numeric, whose sum does not depend on the order of the rows.");
                 }
             }
-            
         }
     }
 

@@ -1,6 +1,5 @@
 package io.lockstep.protocol.layout;
 
-import io.lockstep.sql.plan.UniqueKeys;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +17,7 @@ import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SortKey;
+import io.lockstep.sql.plan.UniqueKeys;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;

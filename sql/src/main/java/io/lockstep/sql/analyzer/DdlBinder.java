@@ -224,7 +224,12 @@ final class DdlBinder {
                 .map(column -> ResultColumn.of(column.name(), TableBinder.requireStorable(column.type())))
                 .toList();
         return new View(
-                id, create.name().name(), columns, Optimizer.optimizeView(query.plan()), create.sql(), create.isFlat());
+                id,
+                create.name().name(),
+                columns,
+                Optimizer.optimizeView(ViewTimeZone.storeZone(query.plan(), analysis.getSession())),
+                create.sql(),
+                create.isFlat());
     }
 
     private CatalogChange bindRename(CatalogObject relation, String localName) {

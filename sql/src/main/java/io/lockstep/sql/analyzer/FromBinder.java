@@ -1,12 +1,12 @@
 package io.lockstep.sql.analyzer;
 
-import io.lockstep.sql.plan.LateralJoin;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.LateralJoin;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
@@ -145,12 +145,14 @@ final class FromBinder {
     /** Joins each row of {@code input} with a subquery that may read it. {@code join} is null if there is no input. */
     private Source bindLateral(Source input, FromItem.Derived derived, FromItem.@Nullable Joined join) {
         var correlation = new Scope.Correlation(createLateralScope(input));
-        BoundQuery query = new QueryBinder(analysis, new Scope(List.of(), correlation, scope.commonTables())).bind(derived.query());
+        BoundQuery query = new QueryBinder(analysis, new Scope(List.of(), correlation, scope.commonTables()))
+                .bind(derived.query());
         checkLateralReferences(input, correlation.arguments, "a subquery");
         LateralJoin lateral = LateralJoin.tryCreate(query.plan(), correlation.arguments);
         if (lateral == null) {
             throw SqlException.unsupported("this LATERAL subquery")
-                    .withHint("It may use the outer row in its select list and in equalities of its WHERE clause, with a constant LIMIT and no volatile function.");
+                    .withHint(
+                            "It may use the outer row in its select list and in equalities of its WHERE clause, with a constant LIMIT and no volatile function.");
         }
         Source right = createSource(query, derived.alias(), null);
         List<Scope.Field> fields = concat(input.fields(), placeAfter(right, input));
@@ -158,7 +160,9 @@ final class FromBinder {
         if (isLeftJoin) {
             markOuterJoined(right.fields());
         }
-        return new Source(lateral.join(input.plan(), isLeftJoin, join == null ? Expressions.TRUE : bindCondition(join, fields)), fields);
+        return new Source(
+                lateral.join(input.plan(), isLeftJoin, join == null ? Expressions.TRUE : bindCondition(join, fields)),
+                fields);
     }
 
     private void markOuterJoined(List<Scope.Field> nullableFields) {
@@ -243,7 +247,10 @@ final class FromBinder {
             Source product = bindFunction(left, function);
             return new Source(new Plan.Filter(product.plan(), bindCondition(join, product.fields())), product.fields());
         }
-        if (join.right() instanceof FromItem.Derived derived && derived.isLateral() && !join.isNatural() && join.usingColumns().isEmpty()) {
+        if (join.right() instanceof FromItem.Derived derived
+                && derived.isLateral()
+                && !join.isNatural()
+                && join.usingColumns().isEmpty()) {
             return analysis.descend(() -> bindLateral(left, derived, join));
         }
         Source right = bind(join.right());
@@ -254,7 +261,7 @@ final class FromBinder {
             case RIGHT -> left.fields();
             case FULL -> concat(left.fields(), right.fields());
         };
- markOuterJoined(nullableFields);
+        markOuterJoined(nullableFields);
         List<Scope.Field> leftFields = new ArrayList<>(isSwapped ? placeAfter(left, right) : left.fields());
         List<Scope.Field> rightFields = new ArrayList<>(isSwapped ? right.fields() : placeAfter(right, left));
         List<Expression> conjuncts = Lists.newArrayList(bindCondition(join, concat(leftFields, rightFields)));

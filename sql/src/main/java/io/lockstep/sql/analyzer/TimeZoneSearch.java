@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.function.Function;
 
 /**
- * Binds a stored definition again without changing its timestamp literals. Those were read in the time zone of a session,
+ * Binds a stored definition again without changing its timestamp literals, or the zone that {@link ViewTimeZone} stored. Those were read in the time zone of a session,
  * which is not stored. So this searches for a zone that reproduces them.
  */
 public final class TimeZoneSearch {
@@ -98,6 +98,10 @@ public final class TimeZoneSearch {
                         && literal.value() != null
                         && literal.type().kind() == TypeKind.TIMESTAMPTZ) {
                     literals.add(literal);
+                }
+                Expression.Literal zone = ViewTimeZone.findZone(node);
+                if (zone != null) {
+                    literals.add(zone);
                 }
             });
         }

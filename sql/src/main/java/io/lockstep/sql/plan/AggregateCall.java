@@ -20,7 +20,9 @@ public record AggregateCall(
         SqlType type) {
     /** Returns whether the result lists the arguments in the order of the rows. */
     public boolean dependsOnOrder() {
-        return function == AggregateFunction.STRING_AGG || function == AggregateFunction.ARRAY_AGG || function == AggregateFunction.JSONB_AGG;
+        return function == AggregateFunction.STRING_AGG
+                || function == AggregateFunction.ARRAY_AGG
+                || function == AggregateFunction.JSONB_AGG;
     }
 
     public boolean isVolatile() {

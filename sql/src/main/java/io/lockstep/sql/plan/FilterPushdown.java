@@ -29,10 +29,11 @@ public final class FilterPushdown {
             case Plan.Aggregate aggregate
             when !aggregate.groupKeys().isEmpty() -> pushThrough(plan, aggregate.groupKeys(), conjuncts);
             case Plan.Unnest unnest -> pushThrough(plan, Plans.getColumnReferences(unnest.input()), conjuncts);
-            case Plan.Window window -> pushSome(
-                    conjuncts,
-                    conjunct -> selectsWholePartitions(conjunct, window),
-                    pushed -> Plans.mapInputs(plan, input -> push(input, pushed)));
+            case Plan.Window window ->
+                pushSome(
+                        conjuncts,
+                        conjunct -> selectsWholePartitions(conjunct, window),
+                        pushed -> Plans.mapInputs(plan, input -> push(input, pushed)));
             case Plan.Join join -> {
                 Plan reordered = CrossProductEliminator.reorder(join, conjuncts);
                 yield reordered == null ? JoinPushdown.push(join, conjuncts) : push(reordered, conjuncts);
@@ -67,7 +68,8 @@ public final class FilterPushdown {
     private static boolean selectsWholePartitions(Expression conjunct, Plan.Window window) {
         return !Expressions.canFail(conjunct)
                 && Expressions.getReferencedColumns(conjunct).stream()
-                        .allMatch(column -> window.partitionColumns().contains(column) && window.types().get(column).hasUniqueRepresentation());
+                        .allMatch(column -> window.partitionColumns().contains(column)
+                                && window.types().get(column).hasUniqueRepresentation());
     }
 
     private static boolean canSubstitute(Expression conjunct, List<Expression> definitions) {

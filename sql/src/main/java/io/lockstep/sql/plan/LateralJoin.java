@@ -1,18 +1,18 @@
 package io.lockstep.sql.plan;
 
+import com.google.common.math.LongMath;
+import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
-import io.lockstep.sql.type.SqlType;
-import io.lockstep.sql.expression.ComparisonOperator;
-import io.lockstep.sql.function.AggregateFunction;
 import io.lockstep.sql.expression.RowCountClause;
+import io.lockstep.sql.function.AggregateFunction;
 import io.lockstep.sql.function.EvaluationContext;
-import com.google.common.math.LongMath;
-import java.util.List;
+import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.stream.Stream;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,10 +66,14 @@ public final class LateralJoin {
         List<Expression> results = new ArrayList<>(Plans.getColumnReferences(aggregate));
         for (int i = 0; i < results.size(); i++) {
             if (aggregate.aggregates().get(i).function() == AggregateFunction.COUNT) {
-                results.set(i, new Expression.Coalesce(List.of(results.get(i), new Expression.Literal(0L, SqlType.BIGINT)), SqlType.BIGINT));
+                results.set(
+                        i,
+                        new Expression.Coalesce(
+                                List.of(results.get(i), new Expression.Literal(0L, SqlType.BIGINT)), SqlType.BIGINT));
             }
         }
-        return new LateralJoin(rows, Plans.mapAll(outputs, output -> Expressions.substituteColumns(output, results)), arguments, true);
+        return new LateralJoin(
+                rows, Plans.mapAll(outputs, output -> Expressions.substituteColumns(output, results)), arguments, true);
     }
 
     /** Like {@link #tryCreate}, for a subquery whose only column is true if {@code subquery} has a row, and otherwise null. */
@@ -80,14 +84,20 @@ public final class LateralJoin {
         }
         List<Expression> keys = join.rows.listKeyColumns();
         // Without keys, a constant one keeps the aggregate empty if the subquery is.
-        Plan distinctKeys = new Plan.Aggregate(join.rows.plan, keys.isEmpty() ? List.of(Expressions.TRUE) : keys, List.of());
-        return new LateralJoin(new KeyedRows(distinctKeys, join.rows.outerKeys), List.of(Expressions.TRUE), arguments, join.hasDefaultRow);
+        Plan distinctKeys =
+                new Plan.Aggregate(join.rows.plan, keys.isEmpty() ? List.of(Expressions.TRUE) : keys, List.of());
+        return new LateralJoin(
+                new KeyedRows(distinctKeys, join.rows.outerKeys),
+                List.of(Expressions.TRUE),
+                arguments,
+                join.hasDefaultRow);
     }
 
     /** Returns whether no outer row can have several matches. */
     boolean hasOneRowAtMost() {
         return new UniqueKeys().isUnique(rows.plan, rows.listKeyColumns())
-                || (rows.plan instanceof Plan.Limit(Plan _, Expression.Literal(Long count, SqlType _), Expression _) && count <= 1);
+                || (rows.plan instanceof Plan.Limit(Plan _, Expression.Literal(Long count, SqlType _), Expression _)
+                        && count <= 1);
     }
 
     /**
@@ -99,33 +109,55 @@ public final class LateralJoin {
     public Plan join(Plan outer, boolean keepsUnmatchedRows, Expression condition) {
         List<Expression> outerColumns = Plans.getColumnReferences(outer);
         int width = outerColumns.size();
-        List<Expression> values = Plans.mapAll(outputs, output -> Expressions.rewrite(
-                Expressions.remapColumns(output, column -> column + width),
-                node -> node instanceof Expression.OuterReference reference ? arguments.get(reference.index()) : node));
+        List<Expression> values = Plans.mapAll(
+                outputs,
+                output -> Expressions.rewrite(
+                        Expressions.remapColumns(output, column -> column + width),
+                        node -> node instanceof Expression.OuterReference reference
+                                ? arguments.get(reference.index())
+                                : node));
         Expression resolved = Expressions.substituteColumns(condition, concat(outerColumns, values));
-        Plan marked = new Plan.Project(rows.plan, concat(Plans.getColumnReferences(rows.plan), List.of(Expressions.TRUE)));
+        Plan marked =
+                new Plan.Project(rows.plan, concat(Plans.getColumnReferences(rows.plan), List.of(Expressions.TRUE)));
         Plan joined = new Plan.Join(
                 keepsUnmatchedRows || hasDefaultRow ? Plan.JoinKind.LEFT : Plan.JoinKind.INNER,
                 outer,
                 marked,
                 List.of(),
                 List.of(),
-                Expressions.combineConjuncts(concat(compareKeys(width), hasDefaultRow ? List.of() : Expressions.splitConjuncts(resolved))));
+                Expressions.combineConjuncts(
+                        concat(compareKeys(width), hasDefaultRow ? List.of() : Expressions.splitConjuncts(resolved))));
         if (!keepsUnmatchedRows) {
-            return new Plan.Project(hasDefaultRow ? new Plan.Filter(joined, resolved) : joined, concat(outerColumns, values));
+            return new Plan.Project(
+                    hasDefaultRow ? new Plan.Filter(joined, resolved) : joined, concat(outerColumns, values));
         }
-        Expression isMatched = hasDefaultRow ? resolved : Plans.getColumnReferences(joined).getLast();
-        return new Plan.Project(joined, concat(outerColumns, Plans.mapAll(values, value ->
-                isMatched.equals(Expressions.TRUE) || (!hasDefaultRow && value instanceof Expression.Column column && column.index() >= width)
-                        ? value
-                        : new Expression.Case(List.of(isMatched), List.of(value), new Expression.Literal(null, value.type()), value.type()))));
+        Expression isMatched =
+                hasDefaultRow ? resolved : Plans.getColumnReferences(joined).getLast();
+        return new Plan.Project(
+                joined,
+                concat(
+                        outerColumns,
+                        Plans.mapAll(
+                                values,
+                                value -> isMatched.equals(Expressions.TRUE)
+                                                || (!hasDefaultRow
+                                                        && value instanceof Expression.Column column
+                                                        && column.index() >= width)
+                                        ? value
+                                        : new Expression.Case(
+                                                List.of(isMatched),
+                                                List.of(value),
+                                                new Expression.Literal(null, value.type()),
+                                                value.type()))));
     }
 
     private List<Expression> compareKeys(int outerWidth) {
         List<Expression> keys = rows.listKeyColumns();
         return IntStream.range(0, keys.size())
                 .<Expression>mapToObj(i -> new Expression.Comparison(
-                        ComparisonOperator.EQUAL, rows.outerKeys.get(i), Expressions.remapColumns(keys.get(i), column -> column + outerWidth)))
+                        ComparisonOperator.EQUAL,
+                        rows.outerKeys.get(i),
+                        Expressions.remapColumns(keys.get(i), column -> column + outerWidth)))
                 .toList();
     }
 
@@ -139,16 +171,32 @@ public final class LateralJoin {
             case Plan.Filter filter -> extractEqualities(filter, arguments);
             case Plan.Aggregate aggregate -> aggregate.groupKeys().isEmpty() ? null : groupByKeys(aggregate, arguments);
             case Plan.Limit limit -> limitEachKey(limit, arguments);
-            case Plan.Join join when join.kind() == Plan.JoinKind.INNER && Expressions.isCorrelated(join.residual()) -> extractEqualities(
-                    new Plan.Filter(new Plan.Join(join.kind(), join.left(), join.right(), join.leftKeys(), join.rightKeys(), Expressions.TRUE), join.residual()),
-                    arguments);
+            case Plan.Join join
+            when join.kind() == Plan.JoinKind.INNER && Expressions.isCorrelated(join.residual()) ->
+                extractEqualities(
+                        new Plan.Filter(
+                                new Plan.Join(
+                                        join.kind(),
+                                        join.left(),
+                                        join.right(),
+                                        join.leftKeys(),
+                                        join.rightKeys(),
+                                        Expressions.TRUE),
+                                join.residual()),
+                        arguments);
             case Plan.Project project -> {
                 KeyedRows input = extractInputKeys(plan, arguments);
-                yield input == null ? null : new KeyedRows(new Plan.Project(input.plan, concat(project.expressions(), input.listKeyColumns())), input.outerKeys);
+                yield input == null
+                        ? null
+                        : new KeyedRows(
+                                new Plan.Project(input.plan, concat(project.expressions(), input.listKeyColumns())),
+                                input.outerKeys);
             }
             case Plan.Sort _, Plan.Distinct _, Plan.Materialize _ -> {
                 KeyedRows input = extractInputKeys(plan, arguments);
-                yield input == null || (plan instanceof Plan.Materialize node && node.isShared()) ? null : new KeyedRows(Plans.mapInputs(plan, _ -> input.plan), input.outerKeys);
+                yield input == null || (plan instanceof Plan.Materialize node && node.isShared())
+                        ? null
+                        : new KeyedRows(Plans.mapInputs(plan, _ -> input.plan), input.outerKeys);
             }
             default -> null;
         };
@@ -187,7 +235,8 @@ public final class LateralJoin {
         if (input == null) {
             return null;
         }
-        Plan grouped = new Plan.Aggregate(input.plan, concat(input.listKeyColumns(), aggregate.groupKeys()), aggregate.aggregates());
+        Plan grouped = new Plan.Aggregate(
+                input.plan, concat(input.listKeyColumns(), aggregate.groupKeys()), aggregate.aggregates());
         List<Expression> columns = new ArrayList<>(Plans.getColumnReferences(grouped));
         Collections.rotate(columns, -input.outerKeys.size());
         return new KeyedRows(new Plan.Project(grouped, columns), input.outerKeys);
@@ -197,7 +246,9 @@ public final class LateralJoin {
         Plan unsorted = limit.input() instanceof Plan.Sort sort ? sort.input() : limit.input();
         List<SortKey> order = limit.input() instanceof Plan.Sort sort ? sort.keys() : List.of();
         boolean isConstant = Plans.getExpressions(limit).stream().allMatch(Expression.Literal.class::isInstance);
-        KeyedRows input = isConstant && (!order.isEmpty() || !TieBreaker.isSorted(unsorted)) ? extractKeys(unsorted, arguments) : null;
+        KeyedRows input = isConstant && (!order.isEmpty() || !TieBreaker.isSorted(unsorted))
+                ? extractKeys(unsorted, arguments)
+                : null;
         if (input == null) {
             return null;
         }
@@ -205,18 +256,28 @@ public final class LateralJoin {
         long end = LongMath.saturatedAdd(offset, RowCountClause.LIMIT.evaluate(limit.count(), EvaluationContext.EMPTY));
         int width = input.plan.types().size();
         Plan numbered = new Plan.Window(
-                input.plan, Plan.RankFunction.ROW_NUMBER, IntStream.range(width - input.outerKeys.size(), width).boxed().toList(), order);
+                input.plan,
+                Plan.RankFunction.ROW_NUMBER,
+                IntStream.range(width - input.outerKeys.size(), width).boxed().toList(),
+                order);
         Expression number = Plans.getColumnReferences(numbered).getLast();
-        Plan selected = Plans.addFilter(numbered, List.of(
-                new Expression.Comparison(ComparisonOperator.GREATER, number, new Expression.Literal(offset, SqlType.BIGINT)),
-                new Expression.Comparison(ComparisonOperator.LESS_OR_EQUAL, number, new Expression.Literal(end, SqlType.BIGINT))));
+        Plan selected = Plans.addFilter(
+                numbered,
+                List.of(
+                        new Expression.Comparison(
+                                ComparisonOperator.GREATER, number, new Expression.Literal(offset, SqlType.BIGINT)),
+                        new Expression.Comparison(
+                                ComparisonOperator.LESS_OR_EQUAL,
+                                number,
+                                new Expression.Literal(end, SqlType.BIGINT))));
         return new KeyedRows(new Plan.Project(selected, Plans.getColumnReferences(input.plan)), input.outerKeys);
     }
 
     /** Moves a projection above the limit that follows it, and one that reads the outer row also above a sort. */
     private static Plan liftProjection(Plan plan) {
         if (plan instanceof Plan.Limit limit && liftProjection(limit.input()) instanceof Plan.Project project) {
-            return new Plan.Project(new Plan.Limit(project.input(), limit.count(), limit.offset()), project.expressions());
+            return new Plan.Project(
+                    new Plan.Limit(project.input(), limit.count(), limit.offset()), project.expressions());
         }
         if (!(plan instanceof Plan.Sort(Plan.Project project, List<SortKey> keys))
                 || project.expressions().stream().noneMatch(Expressions::isCorrelated)) {
@@ -230,7 +291,8 @@ public final class LateralJoin {
         }
         return columns.stream().anyMatch(Expressions::isCorrelated)
                 ? plan
-                : new Plan.Project(new Plan.Sort(new Plan.Project(project.input(), columns), movedKeys), project.expressions());
+                : new Plan.Project(
+                        new Plan.Sort(new Plan.Project(project.input(), columns), movedKeys), project.expressions());
     }
 
     private static List<Expression> concat(List<Expression> first, List<Expression> second) {

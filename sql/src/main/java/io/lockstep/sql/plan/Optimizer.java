@@ -58,9 +58,14 @@ public final class Optimizer {
             return normalizeSorts(sort.input());
         }
         if (plan instanceof Plan.Window window && window.function() == Plan.RankFunction.ROW_NUMBER) {
-            return new Plan.Window(normalizeSorts(window.input()), window.function(), window.partitionColumns(), TieBreaker.completeOrder(window.order(), window.input()));
+            return new Plan.Window(
+                    normalizeSorts(window.input()),
+                    window.function(),
+                    window.partitionColumns(),
+                    TieBreaker.completeOrder(window.order(), window.input()));
         }
-        if (plan instanceof Plan.Aggregate aggregate && aggregate.aggregates().stream().anyMatch(AggregateCall::dependsOnOrder)) {
+        if (plan instanceof Plan.Aggregate aggregate
+                && aggregate.aggregates().stream().anyMatch(AggregateCall::dependsOnOrder)) {
             return Plans.mapInputs(TieBreaker.completeOrders(aggregate), Optimizer::normalizeSorts);
         }
         if (!(plan instanceof Plan.Limit limit)) {

@@ -17,7 +17,8 @@ public final class RankLimits {
         }
         Expression rank = Plans.getColumnReferences(window).getLast();
         return Expressions.splitConjuncts(filter.predicate()).stream()
-                .mapToLong(conjunct -> conjunct instanceof Expression.Comparison comparison ? findBound(comparison, rank) : UNBOUNDED)
+                .mapToLong(conjunct ->
+                        conjunct instanceof Expression.Comparison comparison ? findBound(comparison, rank) : UNBOUNDED)
                 .min()
                 .orElse(UNBOUNDED);
     }
@@ -25,7 +26,8 @@ public final class RankLimits {
     private static long findBound(Expression.Comparison comparison, Expression rank) {
         boolean isRankLeft = comparison.left().equals(rank);
         if (!(isRankLeft || comparison.right().equals(rank))
-                || !((isRankLeft ? comparison.right() : comparison.left()) instanceof Expression.Literal(Long bound, SqlType _))) {
+                || !((isRankLeft ? comparison.right() : comparison.left())
+                        instanceof Expression.Literal(Long bound, SqlType _))) {
             return UNBOUNDED;
         }
         return switch (comparison.operator()) {

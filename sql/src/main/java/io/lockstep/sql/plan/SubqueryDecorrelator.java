@@ -1,14 +1,14 @@
 package io.lockstep.sql.plan;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,15 +29,19 @@ final class SubqueryDecorrelator {
 
     private static Plan joinValueSubqueries(Plan plan) {
         Plan node = Plans.mapInputs(plan, SubqueryDecorrelator::joinValueSubqueries);
-        if (!(node instanceof Plan.Project || node instanceof Plan.Filter || node instanceof Plan.Aggregate || node instanceof Plan.Unnest)) {
+        if (!(node instanceof Plan.Project
+                || node instanceof Plan.Filter
+                || node instanceof Plan.Aggregate
+                || node instanceof Plan.Unnest)) {
             return node;
         }
         Set<Expression.Subquery> subqueries = new LinkedHashSet<>();
-        Plans.getExpressions(node).forEach(root -> Expressions.forEachNode(root, expression -> {
-            if (expression instanceof Expression.Subquery subquery) {
-                subqueries.add(subquery);
-            }
-        }));
+        Plans.getExpressions(node)
+                .forEach(root -> Expressions.forEachNode(root, expression -> {
+                    if (expression instanceof Expression.Subquery subquery) {
+                        subqueries.add(subquery);
+                    }
+                }));
         Plan original = Plans.getInputs(node).getFirst();
         Plan input = original;
         Map<Expression, Expression> values = new HashMap<>();
@@ -47,7 +51,11 @@ final class SubqueryDecorrelator {
                 // The join's subquery may contain further ones.
                 input = decorrelate(join.join(input, /* keepsUnmatchedRows= */ true, Expressions.TRUE));
                 Expression value = Plans.getColumnReferences(input).getLast();
-                values.put(subquery, subquery.kind() == Expression.SubqueryKind.EXISTS ? new Expression.Not(new Expression.IsNull(value)) : value);
+                values.put(
+                        subquery,
+                        subquery.kind() == Expression.SubqueryKind.EXISTS
+                                ? new Expression.Not(new Expression.IsNull(value))
+                                : value);
             }
         }
         if (values.isEmpty()) {
@@ -55,7 +63,10 @@ final class SubqueryDecorrelator {
         }
         Plan joined = input;
         Plan result = Plans.mapInputs(
-                Plans.mapExpressions(node, root -> Expressions.rewrite(root, expression -> values.getOrDefault(expression, expression))), _ -> joined);
+                Plans.mapExpressions(
+                        node,
+                        root -> Expressions.rewrite(root, expression -> values.getOrDefault(expression, expression))),
+                _ -> joined);
         if (node instanceof Plan.Project || node instanceof Plan.Aggregate) {
             return result;
         }

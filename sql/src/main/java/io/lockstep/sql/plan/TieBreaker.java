@@ -1,8 +1,8 @@
 package io.lockstep.sql.plan;
 
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,16 +47,24 @@ public final class TieBreaker {
         List<AggregateCall> calls = new ArrayList<>();
         for (AggregateCall call : aggregate.aggregates()) {
             if (call.dependsOnOrder() && call.order().isEmpty() && isSorted(aggregate.input())) {
-                throw SqlException.unsupported(call.function().getSqlName() + " over a sorted subquery in a materialized view")
+                throw SqlException.unsupported(
+                                call.function().getSqlName() + " over a sorted subquery in a materialized view")
                         .withHint("Put the ORDER BY inside the aggregate's parentheses.");
             }
             List<SortKey> order = new ArrayList<>(call.order());
             for (Expression argument : call.dependsOnOrder() ? call.arguments() : List.<Expression>of()) {
                 order.add(SortKey.ascending(columns.size()));
-                columns.add(call.filter().equals(Expressions.TRUE) ? argument : new Expression.Case(
-                        List.of(call.filter()), List.of(argument), new Expression.Literal(null, argument.type()), argument.type()));
+                columns.add(
+                        call.filter().equals(Expressions.TRUE)
+                                ? argument
+                                : new Expression.Case(
+                                        List.of(call.filter()),
+                                        List.of(argument),
+                                        new Expression.Literal(null, argument.type()),
+                                        argument.type()));
             }
-            calls.add(new AggregateCall(call.function(), call.arguments(), call.isDistinct(), call.filter(), order, call.type()));
+            calls.add(new AggregateCall(
+                    call.function(), call.arguments(), call.isDistinct(), call.filter(), order, call.type()));
         }
         return new Plan.Aggregate(new Plan.Project(aggregate.input(), columns), aggregate.groupKeys(), calls);
     }

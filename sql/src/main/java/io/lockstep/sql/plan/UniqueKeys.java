@@ -35,7 +35,8 @@ public final class UniqueKeys {
                                 .containsAll(scan.table().primaryKey());
             case Plan.Filter filter when selectsOneRowPerValue(filter, columns) -> true;
             case Plan.Filter filter -> isUnique(filter.input(), addConstantColumns(columns, filter.predicate()));
-            case Plan.Window window -> isUnique(window.input(), columns.get(0, window.input().types().size()));
+            case Plan.Window window ->
+                isUnique(window.input(), columns.get(0, window.input().types().size()));
             case Plan.Project project ->
                 isUnique(
                         project.input(),

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface FromItem {
     record Named(RelationName name, @Nullable TableAlias alias) implements FromItem {}
 
-    record Derived(QuerySyntax query, boolean isLateral, @Nullable TableAlias alias) implements FromItem {}
+    record Derived(
+            QuerySyntax query, boolean isLateral, @Nullable TableAlias alias) implements FromItem {}
 
     record TableFunction(
             Term.Call call, boolean hasOrdinality, @Nullable TableAlias alias) implements FromItem {}

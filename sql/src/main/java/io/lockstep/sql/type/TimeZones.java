@@ -9,6 +9,7 @@ import java.time.ZoneOffset;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves time zone names as PostgreSQL does. */
@@ -44,6 +45,22 @@ public final class TimeZones {
             return ZoneOffset.ofTotalSeconds(posix.group(1).equals("-") ? seconds : -seconds);
         }
         throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "time zone \"" + name + "\" not recognized");
+    }
+
+    /** Returns a name from which {@link #parse} gets the rules of {@code zone}, or its id if there is none. */
+    public static String formatName(ZoneId zone) {
+        if (zone.normalized() instanceof ZoneOffset offset) {
+            int seconds = offset.getTotalSeconds();
+            return seconds == 0
+                    ? "UTC"
+                    : "UTC" + ZoneOffset.ofTotalSeconds(-seconds).getId();
+        }
+        // An id such as CET is also the abbreviation of a fixed offset.
+        return Stream.concat(
+                        Stream.of(zone.getId()), REGION_IDS.values().stream().sorted())
+                .filter(id -> parse(id).getRules().equals(zone.getRules()))
+                .findFirst()
+                .orElse(zone.getId());
     }
 
     static @Nullable Integer findAbbreviationHours(String abbreviation) {

@@ -2,22 +2,24 @@ package io.lockstep.testing.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableList;
 import io.lockstep.testing.process.TestCluster;
 import io.lockstep.testing.process.TestPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
 import java.util.List;
-import com.google.common.collect.ImmutableList;
-import com.google.common.base.Ascii;
+import org.junit.jupiter.api.Test;
 
 /** Compares the constructs that pages use, as views and as queries, with PostgreSQL under random changes. */
 class PageViewsIT {
     private static final int STEP_COUNT = Integer.getInteger("pages.steps", 25);
 
     /** SQL leaves ties open, so each order is total or ties only rows that the query cannot tell apart. */
-    private static final ImmutableList<String> QUERIES = ImmutableList.copyOf(Splitter.on(';').trimResults().omitEmptyStrings().split("""
+    private static final ImmutableList<String> QUERIES = ImmutableList.copyOf(
+            Splitter.on(';').trimResults().omitEmptyStrings().split("""
             SELECT * FROM (SELECT pid, votes, row_number() OVER (PARTITION BY pid ORDER BY votes DESC) n FROM r) t WHERE n <= 3;
             SELECT * FROM (SELECT pid, id, rank() OVER (PARTITION BY pid ORDER BY votes) n FROM r) t WHERE n < 5 AND n > 1;
             SELECT * FROM (SELECT votes, body, dense_rank() OVER (ORDER BY votes DESC NULLS LAST, body) n FROM r) t WHERE 4 >= n;
@@ -53,7 +55,8 @@ class PageViewsIT {
 
     @Test
     void viewsAndQueriesEqualPostgres() throws Exception {
-        try (TestCluster cluster = TestCluster.start("--shards", "6", "--projector-partitions", "2", "--view-partitions", "2");
+        try (TestCluster cluster =
+                        TestCluster.start("--shards", "6", "--projector-partitions", "2", "--view-partitions", "2");
                 TestPostgres postgres = TestPostgres.start();
                 DatabasePair databases = new DatabasePair(cluster, postgres, 0)) {
             databases.execute("CREATE TABLE p (k int, id bigint PRIMARY KEY, price bigint, tags text[])");
@@ -67,15 +70,17 @@ class PageViewsIT {
                 for (int i = 0; i < QUERIES.size(); i++) {
                     rowCounts[i] += databases.assertSameRows("SELECT * FROM v" + i);
                     // Lower case keeps the ORDER BY of a subquery from making the comparison ordered.
- databases.assertSameRows(Ascii.toLowerCase(QUERIES.get(i)));
+                    databases.assertSameRows(Ascii.toLowerCase(QUERIES.get(i)));
                 }
                 changeRows(databases, choices.drawInt(1, 8));
             }
             assertThat(rowCounts).doesNotContain(0);
             for (int i = 0; i < QUERIES.size(); i++) {
                 try (Connection connection = cluster.connect(0)) {
-                    assertThat(DatabasePair.queryRows(connection, "SELECT lockstep.verify('v" + i + "') ->> 'mismatch_count'"))
-                            .as("%s", QUERIES.get(i)).containsExactly("(0)");
+                    assertThat(DatabasePair.queryRows(
+                                    connection, "SELECT lockstep.verify('v" + i + "') ->> 'mismatch_count'"))
+                            .as("%s", QUERIES.get(i))
+                            .containsExactly("(0)");
                 }
             }
             for (String refused : List.of(
@@ -86,7 +91,9 @@ class PageViewsIT {
                     "SELECT array_agg(id) FROM (SELECT id FROM r ORDER BY votes) t")) {
                 assertThatThrownBy(() -> databases.executeOnLockstep("CREATE MATERIALIZED VIEW refused AS " + refused))
                         .as("%s", refused)
-                        .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("0A000"));
+                        .isInstanceOfSatisfying(
+                                SQLException.class,
+                                e -> assertThat(e.getSQLState()).isEqualTo("0A000"));
             }
         }
     }
@@ -96,15 +103,23 @@ class PageViewsIT {
             int kind = choices.drawInt(0, 9);
             if (kind < 3) {
                 int id = choices.drawInt(0, 5);
-                databases.execute(kind == 0 ? "DELETE FROM p WHERE id = " + id : """
+                databases.execute(
+                        kind == 0
+                                ? "DELETE FROM p WHERE id = " + id
+                                : """
                         INSERT INTO p VALUES (0, %d, %s, %s) ON CONFLICT (id) DO UPDATE SET price = excluded.price, tags = excluded.tags
-                        """.formatted(id, drawNumber(), drawOneOf("NULL", "'{}'", "'{a}'", "'{a,NULL,b,a}'")));
+                        """.formatted(
+                                        id, drawNumber(), drawOneOf("NULL", "'{}'", "'{a}'", "'{a,NULL,b,a}'")));
             } else {
                 int id = choices.drawInt(0, 40);
-                databases.execute(kind < 5 ? "DELETE FROM r WHERE id = " + id : """
+                databases.execute(
+                        kind < 5
+                                ? "DELETE FROM r WHERE id = " + id
+                                : """
                         INSERT INTO r VALUES (%d, %s, %s, %s)
                         ON CONFLICT (id) DO UPDATE SET pid = excluded.pid, votes = excluded.votes, body = excluded.body
-                        """.formatted(id, drawNumber(), drawNumber(), drawOneOf("NULL", "'a'", "'b'", "'c a'")));
+                        """.formatted(
+                                        id, drawNumber(), drawNumber(), drawOneOf("NULL", "'a'", "'b'", "'c a'")));
             }
         }
     }

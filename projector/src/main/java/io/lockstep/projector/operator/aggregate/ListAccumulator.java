@@ -1,18 +1,18 @@
 package io.lockstep.projector.operator.aggregate;
 
-import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.storage.RowCodec;
-import io.lockstep.storage.KeyCodec;
-import io.lockstep.projector.state.SortedMultiset;
-import io.lockstep.projector.operator.StepContext;
-import io.lockstep.projector.operator.SortedElements;
-import io.lockstep.sql.plan.AggregateCall;
-import io.lockstep.sql.function.AggregateFunction;
-import io.lockstep.sql.plan.SortKey;
-import java.util.List;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Joiner;
+import io.lockstep.projector.operator.SortedElements;
+import io.lockstep.projector.operator.StepContext;
+import io.lockstep.projector.state.SortedMultiset;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.function.AggregateFunction;
+import io.lockstep.sql.plan.AggregateCall;
+import io.lockstep.sql.plan.SortKey;
+import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.RowCodec;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code array_agg} or {@code string_agg}. Its argument is an array of the call's arguments and then its sort keys. It
@@ -35,9 +35,12 @@ final class ListAccumulator implements Accumulator {
 
     @Override
     public void add(Group group, byte[] row, int offset, long weight) {
-        context.countValue("an argument of an ordered aggregate with its sort key", 2L * (RowCodec.skipField(row, offset) - offset));
+        context.countValue(
+                "an argument of an ordered aggregate with its sort key",
+                2L * (RowCodec.skipField(row, offset) - offset));
         int argumentsOffset = RowCodec.payloadOffset(row, offset);
-        int keysOffset = RowCodec.skipFields(row, argumentsOffset, call.arguments().size());
+        int keysOffset =
+                RowCodec.skipFields(row, argumentsOffset, call.arguments().size());
         int keyOffset = keysOffset;
         for (SortKey key : call.order()) {
             KeyCodec.writeField(element, row, keyOffset, key.descending(), key.nullsFirst());
@@ -56,7 +59,8 @@ final class ListAccumulator implements Accumulator {
         for (boolean isFound = elements.select(group.key).seekFirst(); isFound; isFound = elements.seekNext()) {
             elements.copyElement(element);
             int length = SortedElements.getRowLength(element);
-            @Nullable Object[] arguments = RowCodec.decode(element.array(), SortedElements.getRowOffset(element), length);
+            @Nullable
+            Object[] arguments = RowCodec.decode(element.array(), SortedElements.getRowOffset(element), length);
             element.resetAndTrim();
             if (joinsText && arguments[0] == null) {
                 continue;
@@ -70,6 +74,7 @@ final class ListAccumulator implements Accumulator {
                 values.add(arguments[0]);
             }
         }
-        RowCodec.writeValue(output, values.isEmpty() ? null : joinsText ? Joiner.on("").join(values) : values);
+        RowCodec.writeValue(
+                output, values.isEmpty() ? null : joinsText ? Joiner.on("").join(values) : values);
     }
 }
