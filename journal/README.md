@@ -18,7 +18,8 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Replication rounds, shard lanes and the cost of a write](design/write-rounds.md)
 - [Planned stops](design/graceful-shutdown.md)
 - [A node's return under load](design/node-return.md)
-- [Slow machines](design/stragglers.md)
+- [Slow machines](design/stragglers.md): its detector is **superseded** by [failover](design/failover.md)
+- [Failover, stalled disks and capacity](design/failover.md)
 - [Placement that rests](design/placement.md)
 - [Failed fsyncs, damaged files and full disks](design/disk-failures.md)
 - [A cut-off node answered from an old schema](design/serving-lease.md)

@@ -2,7 +2,11 @@ package io.lockstep.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Range;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -11,6 +15,7 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.sql.plan.Plans;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 
 class SkewTest {
@@ -27,6 +32,47 @@ class SkewTest {
         cluster.simulation.runFor(Duration.ofMinutes(3));
         assertThat(cluster.countLedShards(slowId)).isEqualTo(4);
         assertThat(listSlowNodeIds(cluster)).isEmpty();
+    }
+
+    @Test
+    void leadershipsFollowASixthOfTheMachinesAtHalfSpeed() {
+        ControllerCluster cluster = warmUp(new ControllerCluster(
+                6, 12, new ClusterSettings(48, 3, 1, 1, 1, 1, 300), _ -> ControllerCluster.ALL_ROLES));
+        List<GroupPlacement> initial = cluster.getMetadata().shards();
+        for (List<Integer> slowIds : List.of(List.of(0, 4), List.of(7, 11), List.of(2, 3), List.of(9, 5))) {
+            // Node 5 shares its shards with node 3, which was slow until now and must first prove healthy.
+            int timeoutSeconds = slowIds.contains(5) ? 12 : 2;
+            runAtHalfSpeed(cluster, Duration.ofSeconds(timeoutSeconds), slowIds::contains);
+            assertThat(slowIds)
+                    .allMatch(nodeId -> cluster.countLedShards(nodeId) <= 2)
+                    .doesNotContain(cluster.getLeaderId());
+
+            runAtHalfSpeed(cluster, Duration.ofSeconds(60 - timeoutSeconds), slowIds::contains);
+
+            assertThat(listSlowNodeIds(cluster)).containsExactlyInAnyOrderElementsOf(slowIds);
+            assertThat(cluster.members.keySet())
+                    .allMatch(nodeId -> slowIds.contains(nodeId)
+                            ? cluster.countLedShards(nodeId) == 0
+                            : Range.closed(4, 6).contains(cluster.countLedShards(nodeId)));
+        }
+        assertThat(cluster.getMetadata().shards())
+                .extracting(GroupPlacement::hostNodeIds)
+                .isEqualTo(Lists.transform(initial, GroupPlacement::hostNodeIds));
+    }
+
+    @Test
+    void nodeKeepsTheLeadershipsThatItCanCarryAndRarelyTriesMore() {
+        ControllerCluster cluster = warmUp(new ControllerCluster(7, 3));
+        IntPredicate isOverloaded = nodeId -> nodeId == 1 && cluster.countLedShards(1) > 2;
+        runAtHalfSpeed(cluster, Duration.ofMinutes(5), isOverloaded);
+
+        Multiset<Integer> secondsByLeaderCount = HashMultiset.create();
+        for (int second = 0; second < 600; second++) {
+            runAtHalfSpeed(cluster, Duration.ofSeconds(1), isOverloaded);
+            secondsByLeaderCount.add(cluster.countLedShards(1));
+        }
+
+        assertThat(secondsByLeaderCount.count(2)).as("%s", secondsByLeaderCount).isGreaterThan(590);
     }
 
     @Test
@@ -148,9 +194,19 @@ class SkewTest {
         }
     }
 
+    /** Pauses the selected nodes for 50 of every 100 ms, as a CPU quota does. */
+    private static void runAtHalfSpeed(ControllerCluster cluster, Duration duration, IntPredicate isSelected) {
+        for (long millis = 0; millis < duration.toMillis(); millis += 100) {
+            cluster.members.keySet().stream()
+                    .filter(isSelected::test)
+                    .forEach(nodeId -> cluster.simulation.node(nodeId).pauseFor(Duration.ofMillis(50)));
+            cluster.simulation.runFor(Duration.ofMillis(100));
+        }
+    }
+
     private static List<Integer> listSlowNodeIds(ControllerCluster cluster) {
         return cluster.getMetadata().nodes().values().stream()
-                .filter(ClusterNode::slow)
+                .filter(ClusterNode::isSlow)
                 .map(ClusterNode::nodeId)
                 .toList();
     }

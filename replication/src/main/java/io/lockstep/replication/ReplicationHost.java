@@ -66,6 +66,9 @@ public interface ReplicationHost {
     /** Returns whether only the reserved disk space is free. Refuse the client writes that add data then. */
     boolean isDiskAlmostFull();
 
+    /** Returns whether the log is stalled, or has been slow for seconds. Thread-safe. */
+    boolean isDiskImpaired();
+
     /** Sets the policy that spaces the rounds. The initial one is that of a single node. */
     void setPacingPolicy(PacingPolicy policy);
 

@@ -3,6 +3,7 @@ package io.lockstep.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,13 +37,39 @@ class DegradedDiskTest {
     }
 
     @Test
-    void shortSlowPeriodsKeepTheLeader() {
+    void shortPeriodsOfSyncsBelowTheStallTimeoutKeepTheLeader() {
         for (int period = 0; period < 20; period++) {
-            cluster.simulation.node(0).setMaxBlockingTime(SLOW_BLOCKING_TIME);
+            // A sync takes up to half of the blocking time.
+            cluster.simulation.node(0).setMaxBlockingTime(Duration.ofMillis(790));
             assertThat(countLeaderChanges(2)).isZero();
             cluster.simulation.node(0).clearDiskFaults();
             assertThat(countLeaderChanges(11)).isZero();
         }
+    }
+
+    @Test
+    void leadershipStopsReturningToADiskThatStallsAgainAndAgain() {
+        long[] changeCounts = new long[20];
+        for (int period = 0; period < changeCounts.length; period++) {
+            cluster.simulation.node(0).setMaxBlockingTime(SLOW_BLOCKING_TIME);
+            changeCounts[period] = countLeaderChanges(2);
+            cluster.simulation.node(0).clearDiskFaults();
+            changeCounts[period] += countLeaderChanges(11);
+        }
+
+        assertThat(Arrays.stream(changeCounts).sum()).isBetween(1L, 5L);
+        assertThat(Arrays.copyOfRange(changeCounts, 5, 20)).containsOnly(0);
+    }
+
+    @Test
+    void stalledLeaderHandsOverToDisksThatHaveRecentlyStalledToo() {
+        cluster.simulation.node(1).setMaxBlockingTime(SLOW_BLOCKING_TIME);
+        assertThat(countLeaderChanges(20)).isZero();
+        cluster.simulation.node(1).clearDiskFaults();
+        assertThat(countLeaderChanges(12)).isZero();
+
+        cluster.simulation.node(0).setMaxBlockingTime(Duration.ofDays(1));
+        assertThat(countLeaderChanges(1)).isOne();
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.lockstep.replication.raft.ReplicaListener;
 import io.lockstep.replication.raft.ReplicaState;
 import io.lockstep.replication.wal.GroupLog;
 import io.lockstep.replication.wal.WriteAheadLog;
+import io.lockstep.runtime.PeerHealth;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
 import java.time.Duration;
@@ -278,8 +279,8 @@ final class ScriptedGroup {
         }
 
         @Override
-        public boolean isReceivingSlowly(int senderId) {
-            return false;
+        public PeerHealth getPeerHealth() {
+            return new PeerHealth(() -> 0);
         }
 
         @Override

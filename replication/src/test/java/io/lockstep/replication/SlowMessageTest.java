@@ -48,7 +48,7 @@ class SlowMessageTest {
                         cluster.simulation.node(receiverId).process().network();
                 for (int senderId : senderIds) {
                     cluster.simulation.network().blockLink(senderId, receiverId);
-                    network.recordSlowTransfer(senderId);
+                    network.getPeerHealth().recordSlowTransfer(senderId);
                 }
             }
             cluster.simulation.runFor(Duration.ofMillis(100));

@@ -2,17 +2,14 @@ package io.lockstep.runtime;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The endpoints of one process and the delivery among them. A subclass adds the transport to other nodes. */
 public abstract class AbstractNetwork implements Network {
-    /** Covers a TCP retransmission. */
-    private static final long TRANSFER_PROGRESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+    private final PeerHealth peerHealth = new PeerHealth(() -> loop(0).nowNanos());
 
-    private final Map<Integer, Long> transferProgressNanosByNodeId = new ConcurrentHashMap<>();
     private final int nodeId;
     private final PeerAdmission admission;
     private final Map<Address, MessageHandler> handlers = new ConcurrentHashMap<>();
@@ -25,6 +22,11 @@ public abstract class AbstractNetwork implements Network {
     @Override
     public final PeerAdmission getAdmission() {
         return admission;
+    }
+
+    @Override
+    public final PeerHealth getPeerHealth() {
+        return peerHealth;
     }
 
     @Override
@@ -85,16 +87,5 @@ public abstract class AbstractNetwork implements Network {
         public void close() {
             handlers.remove(address);
         }
-    }
-
-    @Override
-    public final void recordSlowTransfer(int nodeId) {
-        transferProgressNanosByNodeId.put(nodeId, loop(0).nowNanos());
-    }
-
-    @Override
-    public final boolean isReceivingSlowly(int nodeId) {
-        Long progressNanos = transferProgressNanosByNodeId.get(nodeId);
-        return progressNanos != null && loop(0).nowNanos() - progressNanos < TRANSFER_PROGRESS_TIMEOUT_NANOS;
     }
 }

@@ -18,12 +18,5 @@ public interface Network {
 
     PeerAdmission getAdmission();
 
-    /** Makes {@link #isReceivingSlowly} hold for a moment. */
-    void recordSlowTransfer(int nodeId);
-
-    /**
-     * Returns whether the messages of {@code nodeId} are delayed although it is making progress: behind a large message that is
-     * still arriving, or behind a long task of one of its event loops.
-     */
-    boolean isReceivingSlowly(int nodeId);
+    PeerHealth getPeerHealth();
 }

@@ -42,7 +42,7 @@ final class LongTaskExchange {
         if (message instanceof LongTask task) {
             recordTask(task);
         } else {
-            runtime.network().recordSlowTransfer(sender.nodeId());
+            runtime.network().getPeerHealth().recordSlowTransfer(sender.nodeId());
         }
     }
 

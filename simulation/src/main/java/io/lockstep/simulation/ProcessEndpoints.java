@@ -47,6 +47,9 @@ final class ProcessEndpoints extends AbstractNetwork {
             if (getAdmission().findRefusalReason(sender.nodeId(), introduction) != null) {
                 source.getAdmission().receiveIntroduction(destination.nodeId(), reply, /* isAtKnownAddress= */ true);
             } else if (process.isRunning()) {
+                if (source.process.isRunning()) {
+                    getPeerHealth().recordConnection(sender.nodeId());
+                }
                 dispatch(sender, destination, message);
             }
         });

@@ -94,6 +94,23 @@ public final class SimulatedNetwork {
         }
     }
 
+    /** Tells the peers that can reach {@code stopped} that it refuses connections, as their probes would. */
+    void announceStop(SimulatedNode stopped) {
+        int nodeId = stopped.nodeId();
+
+        simulation.schedule(2 * conditions.maxDelay().toNanos(), () -> {
+            for (SimulatedNode peer : simulation.listNodes()) {
+                if (peer.isRunning()
+                        && stopped.isRefusingConnections()
+                        && stopped.equals(simulation.node(nodeId))
+                        && !blockedLinks.contains(new Link(nodeId, peer.nodeId()))
+                        && !blockedLinks.contains(new Link(peer.nodeId(), nodeId))) {
+                    peer.process().network().getPeerHealth().recordRefusal(nodeId);
+                }
+            }
+        });
+    }
+
     long allocateEndpointId() {
         return nextEndpointId++;
     }

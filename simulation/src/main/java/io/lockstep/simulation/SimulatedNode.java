@@ -22,6 +22,7 @@ public final class SimulatedNode {
     private final SimulatedStateStores stateStores;
     private @Nullable SimulatedProcess process;
     private Consumer<Throwable> haltHandler;
+    private boolean isRefusingConnections;
     private long wallClockOffsetMicros;
     private long maxBlockingNanos = DEFAULT_MAX_BLOCKING_NANOS;
 
@@ -93,12 +94,26 @@ public final class SimulatedNode {
 
     /** Cuts the power: the process ends, and writes that were not synced are dropped or torn. */
     public void crash() {
-        kill();
+        endProcess();
+        isRefusingConnections = false;
         disk.dropUnsyncedWrites();
     }
 
     /** Ends the process as SIGKILL does: unsynced file writes stay in the page cache, and memtables are lost. */
     public void kill() {
+        if (process != null) {
+            isRefusingConnections = true;
+            simulation.network().announceStop(this);
+        }
+        endProcess();
+    }
+
+    /** Returns whether the machine runs, but its process has ended. */
+    boolean isRefusingConnections() {
+        return isRefusingConnections && process == null;
+    }
+
+    private void endProcess() {
         SimulatedProcess killed = process;
         process = null;
         if (killed != null) {

@@ -178,4 +178,8 @@ public final class Simulation {
             task = null;
         }
     }
+
+    List<SimulatedNode> listNodes() {
+        return List.copyOf(nodes.values());
+    }
 }

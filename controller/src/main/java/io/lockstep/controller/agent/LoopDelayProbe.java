@@ -7,7 +7,7 @@ import io.lockstep.runtime.NodeRuntime;
 
 /** Measures how long a task waits for this node's event loops, whether for their other work or for a core. */
 final class LoopDelayProbe {
-    private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+    private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(25);
     private static final int SMOOTHING_SAMPLE_COUNT = 40;
 
     /** One long pause must not look like a lasting delay. */

@@ -32,6 +32,7 @@ final class NodeReporter implements StatusReporter {
     private final EventLoop loop;
     private final MutableClusterView view;
     private final List<GroupReporter> groupReporters;
+    private final List<ReplicationHost> replicationHosts;
     private final CatchUpTracker catchUp;
     private LongSupplier unstoredCutCounter = () -> 0;
     private long statusSequence;
@@ -44,6 +45,7 @@ final class NodeReporter implements StatusReporter {
         this.endpoint = endpoint;
         this.loop = endpoint.loop();
         this.view = view;
+        this.replicationHosts = replicationHosts;
         this.catchUp = new CatchUpTracker(loop.nowNanos());
         this.groupReporters = replicationHosts.stream()
                 .map(host -> new GroupReporter(runtime, view, host))
@@ -160,6 +162,7 @@ final class NodeReporter implements StatusReporter {
                 isComplete,
                 replicas.get(),
                 loopDelayNanos,
+                replicationHosts.stream().anyMatch(ReplicationHost::isDiskImpaired),
                 unstoredCutCounter.getAsLong(),
                 view.isLeaseReleased(),
                 (loop.nowNanos() - cutReportNanos) / 1_000_000);

@@ -7,7 +7,7 @@ import io.lockstep.protocol.cluster.Cut;
  * restarted leads with cold caches and uncompiled code, so under load it gets its shards back one at a time.
  */
 final class TransferPacer {
-    private static final int IDLE_TRANSFERS_PER_PASS = 8;
+    private static final int MAX_TRANSFERS_PER_PASS = 8;
     private static final int PASSES_PER_BUSY_TRANSFER = 10;
 
     /** With a pass for each heartbeat, this is 500 writes per second in the whole cluster. */
@@ -21,9 +21,9 @@ final class TransferPacer {
         long entryCount = latestCut.countEntries();
         boolean isBusy = entryCount - previousEntryCount >= BUSY_ENTRIES_PER_PASS;
         previousEntryCount = entryCount;
-        if (!isBusy) {
-            return IDLE_TRANSFERS_PER_PASS;
+        if (!isBusy || !isResponsive) {
+            return MAX_TRANSFERS_PER_PASS;
         }
-        return ++passCount % PASSES_PER_BUSY_TRANSFER == 0 || !isResponsive ? 1 : 0;
+        return ++passCount % PASSES_PER_BUSY_TRANSFER == 0 ? 1 : 0;
     }
 }

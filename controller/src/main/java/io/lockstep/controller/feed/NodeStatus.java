@@ -1,6 +1,7 @@
 package io.lockstep.controller.feed;
 
 import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.replication.ReplicationHost;
 import java.util.List;
 
 /**
@@ -10,6 +11,7 @@ import java.util.List;
  * @param cutNumber the latest cut that the node's feed has published
  * @param isComplete whether {@code replicas} has all replicas of the node, or only those of building dataflows
  * @param loopDelayNanos how long a task has recently waited for the node's event loops, on average
+ * @param isDiskImpaired see {@link ReplicationHost#isDiskImpaired}
  * @param unstoredCutCount how many cuts up to {@code cutNumber} may have a catalog that this shard node is still storing
  * @param isLeaseReleased whether the process is shutting down, and will never hold or grant a lease again
  * @param cutAgeMillis the time since the first status with this {@code cutNumber}
@@ -23,6 +25,7 @@ public record NodeStatus(
         boolean isComplete,
         List<ReplicaProgress> replicas,
         long loopDelayNanos,
+        boolean isDiskImpaired,
         long unstoredCutCount,
         boolean isLeaseReleased,
         long cutAgeMillis) {}

@@ -40,6 +40,7 @@ import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.Network;
 import io.lockstep.runtime.PeerAdmission;
+import io.lockstep.runtime.SilenceTimer;
 import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.runtime.work.TaskOwner;
@@ -57,12 +58,12 @@ import org.slf4j.LoggerFactory;
 /** One leadership of the controller: it dispatches requests and runs the periodic work. */
 public final class ControllerLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerLeader.class);
-    private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
+    private static final long TICK_NANOS = SilenceTimer.TICK_NANOS;
     private static final long BACKLOG_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
     private static final long MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
     private final Map<Integer, FeedMessage.Join> pendingJoins = new TreeMap<>();
-    private final Network network;
+
     private final Endpoint endpoint;
     private final ControllerState committed;
     private final UncommittedState uncommitted;
@@ -70,7 +71,7 @@ public final class ControllerLeader {
     private final NodeTracker nodes;
     private final LeaseTracker leases;
     private final ReplicationHost replication;
-    private final SlowNodeDetector slowNodes;
+    private final CapacityMonitor capacities;
     private final DuplicateProcessDetector duplicates;
     private final RebalancingGate rebalancing;
     private final GroupTracker groups;
@@ -98,7 +99,7 @@ public final class ControllerLeader {
             @Nullable CatalogUpgrade upgrade,
             Supplier<@Nullable ShardClient> shards,
             Consumer<ControllerEntry> log) {
-        this.network = network;
+
         this.committed = committed;
         this.replication = replication;
         endpoint = rpc.endpoint();
@@ -106,7 +107,7 @@ public final class ControllerLeader {
         if (upgrade != null) {
             upgrade.applyTo(uncommitted);
         }
-        nodes = new NodeTracker(uncommitted.metadata());
+        nodes = new NodeTracker(uncommitted.metadata(), network.getPeerHealth());
         leases = new LeaseTracker(uncommitted, nodes);
         DataflowHealth health = new DataflowHealth(nodes);
         fanOutMonitor = new FanOutMonitor(uncommitted, nodes, health);
@@ -118,7 +119,7 @@ public final class ControllerLeader {
                 committed.cuts().latestCut(),
                 committed.cuts()::findCut,
                 backlogMonitor::backlog);
-        slowNodes = new SlowNodeDetector(uncommitted.metadata(), nodes);
+        capacities = new CapacityMonitor(uncommitted.metadata(), nodes);
         duplicates = new DuplicateProcessDetector(uncommitted, nodes);
         rebalancing = new RebalancingGate(uncommitted);
         groups = new GroupTracker(uncommitted, nodes, rebalancing);
@@ -250,7 +251,7 @@ public final class ControllerLeader {
     private void tick() {
         pendingJoins.values().forEach(this::admitNode);
         pendingJoins.clear();
-        nodes.updateLiveness(TICK_NANOS, network::isReceivingSlowly);
+        nodes.updateLiveness();
         leases.update();
         advanceCommands();
         freshCuts.answerExpiredRequests();
@@ -258,7 +259,7 @@ public final class ControllerLeader {
     }
 
     private void runMaintenance() {
-        slowNodes.updateNodes(MAINTENANCE_INTERVAL_NANOS);
+        capacities.updateNodes(MAINTENANCE_INTERVAL_NANOS);
         groups.updatePlacement();
         nodes.removeEndedSidecars();
         contactSilentNodes();

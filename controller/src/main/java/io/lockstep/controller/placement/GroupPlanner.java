@@ -43,7 +43,7 @@ public final class GroupPlanner {
         // Every cut waits for this leader, so it moves off a slow node, and for no other reason.
         ClusterNode leader = metadata.nodes().get(leaderId);
         return group.withPreferredLeader(group.targetVoters().stream()
-                .filter(nodeId -> leader != null && leader.slow() && metadata.isResponsive(nodeId))
+                .filter(nodeId -> leader != null && leader.isSlow() && metadata.isResponsive(nodeId))
                 .findFirst()
                 .orElse(GroupPlacement.NO_LEADER));
     }

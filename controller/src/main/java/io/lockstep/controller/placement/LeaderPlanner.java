@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Chooses preferred leaders so that the responsive nodes lead equally many shards, and the others as few as possible. */
+/** Chooses preferred leaders so that nodes lead shards in proportion to their capacity. */
 final class LeaderPlanner {
     /** A node that took more than this multiple of the mean from a slow one would become slow itself. */
     private static final double MAX_SHARE = 1.5;
@@ -89,28 +89,27 @@ final class LeaderPlanner {
         int bestId = Collections.min(
                 shard.targetVoters(),
                 Comparator.comparing(this::isDown)
-                        .thenComparing(nodeId -> isSlow(nodeId) || leaderCounts.count(nodeId) >= maxLeaderCount)
-                        .thenComparingInt(leaderCounts::count));
+                        .thenComparingDouble(nodeId -> computeLoad(nodeId, leaderCounts.count(nodeId) + 1))
+                        .thenComparing(nodeId -> nodeId != shard.leaderId()));
         if (!shard.targetVoters().contains(currentId)) {
             return bestId;
         }
-        if (isDown(bestId)) {
-            return currentId;
-        }
-        boolean isMoreEven = leaderCounts.count(bestId) + 1 < leaderCounts.count(currentId);
-        boolean shouldMove = isSlow(bestId)
-                ? isMoreEven && leaderCounts.count(currentId) > maxLeaderCount
-                : isMoreEven || (isSlow(currentId) && leaderCounts.count(bestId) < maxLeaderCount);
-        return shouldMove || isDown(currentId) ? bestId : currentId;
+        boolean isImprovement = isDown(currentId)
+                || computeLoad(bestId, leaderCounts.count(bestId) + 1)
+                        < computeLoad(currentId, leaderCounts.count(currentId));
+        return isImprovement && !isDown(bestId) ? bestId : currentId;
+    }
+
+    /** Returns the leaderships per capacity. A count above {@link #maxLeaderCount} is worse than any other, on any node. */
+    private double computeLoad(int nodeId, int leaderCount) {
+        ClusterNode node = nodes.get(nodeId);
+        return leaderCount > maxLeaderCount
+                ? leaderCount
+                : (double) leaderCount / Math.max(1, node == null ? 0 : node.capacityPercent());
     }
 
     private boolean isDown(int nodeId) {
         ClusterNode node = nodes.get(nodeId);
         return node == null || !node.isLive();
-    }
-
-    private boolean isSlow(int nodeId) {
-        ClusterNode node = nodes.get(nodeId);
-        return node != null && node.slow();
     }
 }

@@ -228,7 +228,7 @@ public final class SystemViews {
                     node.draining(),
                     descriptor.sqlAddress(),
                     descriptor.httpAddress(),
-                    node.slow(),
+                    node.isSlow(),
                     descriptor.featureVersions().max());
         });
     }

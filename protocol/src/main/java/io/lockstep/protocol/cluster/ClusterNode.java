@@ -8,7 +8,7 @@ import java.util.Objects;
  *
  * @param incarnation a random number that identifies the node's current process
  * @param draining whether an operator has asked to move all replicas off the node
- * @param slow whether the node responds much later than its peers, so that work which others can do should avoid it
+ * @param lostCapacityPercent the share of its leaderships that the node cannot carry, because it responds much later than its peers
  * @param isStopped whether the process will never hold or grant a lease again: it has shut down, or an operator declared it lost
  */
 public record ClusterNode(
@@ -16,7 +16,7 @@ public record ClusterNode(
         long incarnation,
         Liveness liveness,
         boolean draining,
-        boolean slow,
+        int lostCapacityPercent,
         boolean isStopped,
         LeaseState lease) {
     public static final String UNKNOWN_STATE = "unknown";
@@ -39,7 +39,7 @@ public record ClusterNode(
     }
 
     public ClusterNode(NodeDescriptor descriptor, long incarnation, Liveness liveness, boolean draining) {
-        this(descriptor, incarnation, liveness, draining, false, false, LeaseState.INITIAL);
+        this(descriptor, incarnation, liveness, draining, 0, false, LeaseState.INITIAL);
     }
 
     public int nodeId() {
@@ -63,9 +63,18 @@ public record ClusterNode(
         return liveness == Liveness.UP;
     }
 
+    public int capacityPercent() {
+        return 100 - lostCapacityPercent;
+    }
+
+    /** Returns whether work that other nodes can do at no cost, such as a read, should avoid this one. */
+    public boolean isSlow() {
+        return capacityPercent() <= 50;
+    }
+
     /** Returns whether the node is up and not slow. */
     public boolean isResponsive() {
-        return isUp() && !slow;
+        return isUp() && !isSlow();
     }
 
     /** Returns the state to report. A node that has lost the controller cannot tell whether any node is still live. */
@@ -75,22 +84,23 @@ public record ClusterNode(
 
     public ClusterNode withLiveness(Liveness value) {
         boolean isExpired = lease.isExpired() && (value == Liveness.DOWN || value == Liveness.DEAD);
-        return new ClusterNode(descriptor, incarnation, value, draining, slow, isStopped, lease.withExpired(isExpired));
+        return new ClusterNode(
+                descriptor, incarnation, value, draining, lostCapacityPercent, isStopped, lease.withExpired(isExpired));
     }
 
     public ClusterNode withDraining(boolean value) {
-        return new ClusterNode(descriptor, incarnation, liveness, value, slow, isStopped, lease);
+        return new ClusterNode(descriptor, incarnation, liveness, value, lostCapacityPercent, isStopped, lease);
     }
 
-    public ClusterNode withSlow(boolean value) {
-        return new ClusterNode(descriptor, incarnation, liveness, draining, value, isStopped, lease);
+    public ClusterNode withCapacityPercent(int percent) {
+        return new ClusterNode(descriptor, incarnation, liveness, draining, 100 - percent, isStopped, lease);
     }
 
     public ClusterNode withStopped(boolean value) {
-        return new ClusterNode(descriptor, incarnation, liveness, draining, slow, value, lease);
+        return new ClusterNode(descriptor, incarnation, liveness, draining, lostCapacityPercent, value, lease);
     }
 
     public ClusterNode withLease(LeaseState value) {
-        return new ClusterNode(descriptor, incarnation, liveness, draining, slow, isStopped, value);
+        return new ClusterNode(descriptor, incarnation, liveness, draining, lostCapacityPercent, isStopped, value);
     }
 }

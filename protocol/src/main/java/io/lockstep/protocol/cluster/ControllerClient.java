@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.Service;
-import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
@@ -18,8 +17,10 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.ChangePreconditions;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.function.IntSupplier;
@@ -47,6 +48,7 @@ public final class ControllerClient {
     private final RpcEndpoint rpc;
     private final EventLoop loop;
     private final ClusterView cluster;
+    private final Set<Call<?>> sentCalls = new LinkedHashSet<>();
     private long clientId;
     private long requestCount;
 
@@ -57,6 +59,7 @@ public final class ControllerClient {
         this.rpc = RpcEndpoint.bindClient(runtime.network(), lane);
         this.loop = runtime.loop(lane);
         this.cluster = cluster;
+        cluster.addMetadataListener(loop, () -> List.copyOf(sentCalls).forEach(Call::followRecipient));
     }
 
     /**
@@ -260,6 +263,8 @@ public final class ControllerClient {
         private final long timeoutNanos;
         private final LoopFuture<R> result = new LoopFuture<>();
         private long startNanos = loop.nowNanos();
+        private Cancellable attempt = Cancellable.NONE;
+        private int attemptNodeId;
 
         Call(IntSupplier recipientId, ControllerMessage.Request<R> request, long timeoutNanos) {
             this.recipientId = recipientId;
@@ -269,15 +274,28 @@ public final class ControllerClient {
 
         void send() {
             if (!result.isDone()) {
-                Address recipient = Service.CONTROLLER.addressOn(recipientId.getAsInt());
-                rpc.call(recipient, request, ATTEMPT_TIMEOUT_NANOS)
-                        .addCallback((response, timeout) ->
-                                handleResponse(timeout == null ? response : ControllerMessage.NOT_LEADER));
+                attemptNodeId = recipientId.getAsInt();
+                sentCalls.add(this);
+                attempt = rpc.call(
+                        Service.CONTROLLER.addressOn(attemptNodeId),
+                        request,
+                        ATTEMPT_TIMEOUT_NANOS,
+                        this::handleResponse,
+                        () -> handleResponse(ControllerMessage.NOT_LEADER));
+            }
+        }
+
+        /** Ends an attempt on a former leader, which may have failed, before its timeout. */
+        void followRecipient() {
+            if (recipientId.getAsInt() != attemptNodeId) {
+                attempt.cancel();
+                handleResponse(ControllerMessage.NOT_LEADER);
             }
         }
 
         @SuppressWarnings("unchecked") // The request's type declares the type of its response.
         private void handleResponse(Message response) {
+            sentCalls.remove(this);
             switch (response) {
                 case ControllerMessage.RetryLater cause -> retry(cause);
                 case ControllerMessage.Failed(SqlError error) -> result.completeExceptionally(new SqlException(error));

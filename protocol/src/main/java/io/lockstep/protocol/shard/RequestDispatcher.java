@@ -11,8 +11,8 @@ import io.lockstep.protocol.shard.ShardMessage.UnknownPlan;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
-import io.lockstep.runtime.Network;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.PeerHealth;
 import io.lockstep.runtime.async.CoalescingTask;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
@@ -45,7 +45,7 @@ final class RequestDispatcher {
 
     private final ClusterView cluster;
     private final IntToLongFunction voterTerms;
-    private final Network network;
+    private final PeerHealth peerHealth;
     private final RelayingEndpoint endpoint;
     private final EventLoop loop;
     /** Indexed by shard id. */
@@ -59,8 +59,8 @@ final class RequestDispatcher {
         this.cluster = cluster;
         this.voterTerms = voterTerms;
         this.loop = runtime.loop(lane);
-        this.network = runtime.network();
-        this.endpoint = new RelayingEndpoint(network.bindEphemeral(lane, this::onMessage));
+        this.peerHealth = runtime.network().getPeerHealth();
+        this.endpoint = new RelayingEndpoint(runtime.network().bindEphemeral(lane, this::onMessage));
         this.tickTask = CoalescingTask.withDelay(loop, TICK_NANOS, this::checkTimeouts);
     }
 
@@ -157,7 +157,7 @@ final class RequestDispatcher {
             request.createdNanos = now;
             request.sendCount = 0;
             request.isCancelled = false;
-            if (now - lastContactNanos > LEADER_TIMEOUT_NANOS && getOldest() == null) {
+            if ((now - lastContactNanos > LEADER_TIMEOUT_NANOS && getOldest() == null) || isLeaderStopped()) {
                 // Sending to a node that died meanwhile would turn a certain failure into an unknown outcome.
                 leader = null;
             }
@@ -168,6 +168,13 @@ final class RequestDispatcher {
             if (leader == null || isLinkProbeDue(now)) {
                 queryLeader(now);
             }
+        }
+
+        /** A leader that is reached through a relay may refuse only this node. */
+        private boolean isLeaderStopped() {
+            return leader != null
+                    && peerHealth.isStopped(leader.destination.nodeId())
+                    && !endpoint.hasRelay(leader.destination);
         }
 
         private void queryLeader(long now) {
@@ -246,7 +253,7 @@ final class RequestDispatcher {
                     && follower.nodeId() != nodeId
                     && status.leaderId() != nodeId
                     && ReplicaLocator.listReplicas(cluster, shardId).contains(status.leaderId())
-                    && !network.isReceivingSlowly(status.leaderId());
+                    && !peerHealth.isReceivingSlowly(status.leaderId());
         }
 
         /** Returns whether it is time to find out if the link to a leader that is reached through a relay has returned. */
@@ -264,7 +271,7 @@ final class RequestDispatcher {
             tickTask.schedule();
             long oldestAgeNanos = now - oldest.createdNanos;
             long silenceNanos = Math.min(oldestAgeNanos, now - lastContactNanos);
-            if (silenceNanos > LEADER_TIMEOUT_NANOS) {
+            if (silenceNanos > LEADER_TIMEOUT_NANOS || isLeaderStopped()) {
                 leader = null;
             }
             if (leader == null || silenceNanos > PROBE_AFTER_NANOS) {

@@ -23,6 +23,7 @@ import io.lockstep.replication.raft.RecoveryRecord;
 import io.lockstep.replication.raft.ReplicaListener;
 import io.lockstep.replication.raft.ReplicaState;
 import io.lockstep.replication.wal.GroupLog;
+import io.lockstep.runtime.PeerHealth;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -130,6 +131,13 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
                             : voters.get(host.random().nextInt(voters.size())));
         }
         markChanged();
+    }
+
+    void onPeerStopped() {
+        if (!closed) {
+            replica.onPeerStopped();
+            markChanged();
+        }
     }
 
     void answerHeldQueries() {
@@ -385,8 +393,8 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     }
 
     @Override
-    public boolean isReceivingSlowly(int nodeId) {
-        return host.network().isReceivingSlowly(nodeId);
+    public PeerHealth getPeerHealth() {
+        return host.network().getPeerHealth();
     }
 
     @Override

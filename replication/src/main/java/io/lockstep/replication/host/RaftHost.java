@@ -12,6 +12,7 @@ import io.lockstep.replication.ReplicationHost;
 import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.replication.StateMachine;
 import io.lockstep.replication.StoredLog;
+import io.lockstep.replication.raft.DiskHealth;
 import io.lockstep.replication.raft.EntryChannel;
 import io.lockstep.replication.raft.RaftMessage;
 import io.lockstep.replication.raft.RaftMessage.RecoveryQuery;
@@ -80,6 +81,7 @@ public final class RaftHost implements ReplicationHost {
     private volatile boolean recoveryFinished;
     private volatile boolean resigning;
     private volatile boolean resigned;
+    private volatile boolean isDiskImpaired;
     private volatile boolean caughtUp = true;
 
     private RaftHost(NodeRuntime runtime, Address address, ReplicationOptions options, PeerLanes peerLanes) {
@@ -109,6 +111,9 @@ public final class RaftHost implements ReplicationHost {
         }
         RaftHost host = new RaftHost(runtime, address, options, peerLanes);
         host.wal.setIdleListener(host::schedulePass);
+        host.network
+                .getPeerHealth()
+                .addStopListener(host.loop, () -> host.groups.values().forEach(HostedGroup::onPeerStopped));
         host.loop.execute(host::tick);
         return host;
     }
@@ -192,6 +197,11 @@ public final class RaftHost implements ReplicationHost {
     @Override
     public boolean isDiskAlmostFull() {
         return wal.isDiskAlmostFull();
+    }
+
+    @Override
+    public boolean isDiskImpaired() {
+        return isDiskImpaired;
     }
 
     @Override
@@ -354,12 +364,14 @@ public final class RaftHost implements ReplicationHost {
             groups.values().forEach(HostedGroup::resign);
             resigned = groups.values().stream().allMatch(HostedGroup::hasResigned);
         }
+        wal.tick();
+        DiskHealth diskHealth = wal.getDiskHealth();
+        isDiskImpaired = diskHealth == DiskHealth.SLOW || diskHealth == DiskHealth.STALLED;
         List.copyOf(groups.values()).forEach(HostedGroup::tick);
         joiningGroupIds.removeIf(groupId -> groups.get(groupId).isCaughtUp());
         caughtUp = groups.keySet()
                 .intStream()
                 .allMatch(groupId -> groups.get(groupId).isCaughtUp() || joiningGroupIds.contains(groupId));
-        wal.tick();
         outbox.tick();
         load.recordTick(wal.appendedEntryCount(), loop.cpuNanos());
         scheduler.setInterval(pacingPolicy.computeRoundIntervalNanos(load.entriesPerSecond(), load.utilization()));

@@ -6,10 +6,18 @@ public enum DiskHealth {
     /** The gap between the thresholds keeps replicas with similar disks from exchanging the leadership. */
     MODERATE,
     SLOW,
+
+    /** Has not finished a write that began several ticks ago. */
+    STALLED,
+
     /** Has no more than the reserved space, or cannot be written. */
     FULL;
 
     boolean isWorseThan(DiskHealth other) {
         return compareTo(other) > 0;
+    }
+
+    DiskHealth includeRecentFault(boolean hasRecentFault) {
+        return hasRecentFault && !isWorseThan(SLOW) ? SLOW : this;
     }
 }

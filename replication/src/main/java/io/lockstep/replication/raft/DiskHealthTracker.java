@@ -8,26 +8,50 @@ final class DiskHealthTracker {
     private static final int APPLY_STALL_TICKS = 100;
 
     /** A disk may recover only because its node has stopped leading, so the leadership must not return at once. */
-    private static final int COOLDOWN_TICKS = 600;
+    private static final int MIN_COOLDOWN_TICKS = 50;
+
+    private static final int MAX_COOLDOWN_TICKS = 600;
+
+    /** Each tick of a fault lengthens the cooldown by this many ticks, and this many healthy ones shorten the next by one. */
+    private static final int COOLDOWN_RATIO = 10;
 
     private DiskHealth currentHealth = DiskHealth.MODERATE;
     private long applyStallTicks;
-    private int remainingCooldownTicks;
+    private long logStallTicks;
+    private long faultFreeTicks = Long.MAX_VALUE / 2;
+    private long cooldownTicks;
 
     void tick(DiskHealth logHealth, boolean canApply) {
         applyStallTicks = canApply ? 0 : applyStallTicks + 1;
+        logStallTicks = logHealth == DiskHealth.STALLED ? logStallTicks + 1 : 0;
         currentHealth = applyStallTicks > APPLY_STALL_TICKS ? Comparators.max(logHealth, DiskHealth.SLOW) : logHealth;
-        remainingCooldownTicks = currentHealth.isWorseThan(DiskHealth.MODERATE)
-                ? COOLDOWN_TICKS
-                : Math.max(0, remainingCooldownTicks - 1);
+        if (!currentHealth.isWorseThan(DiskHealth.MODERATE)) {
+            faultFreeTicks++;
+            return;
+        }
+        // A relapse doubles what remains of the previous cooldown.
+        long nextTicks = faultFreeTicks == 0
+                ? cooldownTicks + COOLDOWN_RATIO
+                : 2 * (cooldownTicks - faultFreeTicks / COOLDOWN_RATIO);
+        cooldownTicks = Math.clamp(nextTicks, MIN_COOLDOWN_TICKS, MAX_COOLDOWN_TICKS);
+        faultFreeTicks = 0;
+    }
+
+    /** Returns for how long the log has been {@link DiskHealth#STALLED}. */
+    long getLogStallTicks() {
+        return logStallTicks;
     }
 
     DiskHealth getCurrentHealth() {
         return currentHealth;
     }
 
-    /** Returns the health that a follower reports to its leader. */
-    DiskHealth getReportedHealth() {
-        return remainingCooldownTicks > 0 ? Comparators.max(currentHealth, DiskHealth.SLOW) : currentHealth;
+    boolean hasRecentFault() {
+        return faultFreeTicks < cooldownTicks;
+    }
+
+    /** Like {@link #getCurrentHealth}, and counts a disk that has only just recovered as slow. */
+    DiskHealth getRecentHealth() {
+        return currentHealth.includeRecentFault(hasRecentFault());
     }
 }

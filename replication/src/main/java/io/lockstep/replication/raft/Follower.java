@@ -7,15 +7,16 @@ import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.replication.raft.RaftMessage.Append;
 import io.lockstep.replication.raft.RaftMessage.AppendAccepted;
 import io.lockstep.replication.raft.RaftMessage.AppendRejected;
+import io.lockstep.runtime.SilenceTimer;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 
 /** Accepts and acknowledges the appends of the current term's leader. */
 final class Follower {
     private final ReplicaState state;
     private final RaftLog log;
+    private final SilenceTimer silence;
     private int leaderId = ReplicatedGroup.NO_LEADER;
-    private int silentTicks;
-    private int graceTicks;
     private long verifiedIndex;
     private long acknowledgedIndex;
     private long refusedIndex;
@@ -26,6 +27,7 @@ final class Follower {
     Follower(ReplicaState state) {
         this.state = state;
         this.log = state.log;
+        this.silence = new SilenceTimer(state.listener.getPeerHealth());
     }
 
     int leaderId() {
@@ -33,7 +35,27 @@ final class Follower {
     }
 
     boolean hasResponsiveLeader() {
-        return leaderId != ReplicatedGroup.NO_LEADER && silentTicks < RaftTiming.RESPONSIVE_TICKS;
+        return leaderId != ReplicatedGroup.NO_LEADER
+                && silence.getSilentTicks() < RaftTiming.RESPONSIVE_TICKS
+                && !isLeaderStopped();
+    }
+
+    boolean isLeaderStopped() {
+        return leaderId != ReplicatedGroup.NO_LEADER
+                && state.listener.getPeerHealth().isStopped(leaderId);
+    }
+
+    /** Returns whether this replica is the first successor of a leader that has failed. Groups differ in that choice. */
+    boolean mustSucceedLeader() {
+        if (leaderId == ReplicatedGroup.NO_LEADER
+                || !(isLeaderStopped() || silence.getSilentTicks() >= RaftTiming.SUCCESSOR_ELECTION_TICKS)) {
+            return false;
+        }
+        List<Integer> successorIds =
+                state.voters().stream().filter(nodeId -> nodeId != leaderId).toList();
+        // The ids of one leader's groups often have a common stride.
+        return !successorIds.isEmpty()
+                && successorIds.get(Math.floorMod(HashCommon.mix(state.groupId), successorIds.size())) == state.nodeId;
     }
 
     boolean isCaughtUp(long appliedIndex) {
@@ -45,13 +67,12 @@ final class Follower {
         if (leaderId == ReplicatedGroup.NO_LEADER) {
             return true;
         }
-        if (graceTicks < RaftTiming.MAX_GRACE_TICKS && state.listener.isReceivingSlowly(leaderId)) {
-            graceTicks++;
+        if (!silence.tick(leaderId)) {
             // The leader would otherwise step down for lack of responses.
             sendAcknowledgement();
             return false;
         }
-        if (++silentTicks > RaftTiming.MAX_ELECTION_TICKS) {
+        if (silence.getSilentTicks() > RaftTiming.MAX_ELECTION_TICKS) {
             forgetLeader();
         }
         return true;
@@ -77,8 +98,7 @@ final class Follower {
 
     void onAppend(int senderId, Append append, boolean isElectable) {
         leaderId = senderId;
-        silentTicks = 0;
-        graceTicks = 0;
+        silence.recordMessage();
         electable = isElectable;
         if (firstReportedCommitIndex == Long.MAX_VALUE) {
             firstReportedCommitIndex = append.commitIndex();
@@ -149,7 +169,8 @@ final class Follower {
                         acknowledgedIndex,
                         readRound,
                         electable,
-                        state.diskHealth.getReportedHealth()));
+                        state.diskHealth.getCurrentHealth(),
+                        state.diskHealth.hasRecentFault()));
     }
 
     private void rejectAppend(Append append) {

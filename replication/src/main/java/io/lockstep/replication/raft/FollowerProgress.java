@@ -7,9 +7,9 @@ import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.raft.RaftMessage.Append;
 import io.lockstep.replication.raft.RaftMessage.AppendAccepted;
 import io.lockstep.replication.raft.RaftMessage.AppendRejected;
+import io.lockstep.runtime.SilenceTimer;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +32,7 @@ final class FollowerProgress {
     private final ReplicaState state;
     private final RaftLog log;
     private final int nodeId;
+    private final SilenceTimer silence;
     private final Queue<InFlightAppend> inFlightAppends = new ArrayDeque<>();
     /** Null from a refusal until the next tick, so that appends handle whatever state the follower is in. */
     private @Nullable EntryChannel channel;
@@ -46,8 +47,7 @@ final class FollowerProgress {
 
     private long readRound;
     private long acknowledgedReadRound;
-    private long silentTicks;
-    private int graceTicks;
+    private boolean hasRecentDiskFault;
     private long commitIndexAtLastTick;
     private long caughtUpIndex;
     private DiskHealth diskHealth = DiskHealth.MODERATE;
@@ -64,6 +64,7 @@ final class FollowerProgress {
         this.state = state;
         this.log = state.log;
         this.nodeId = nodeId;
+        this.silence = new SilenceTimer(state.listener.getPeerHealth());
         this.channel = state.listener.getEntryChannel(nodeId);
         this.channelCallback = new ChannelCallback();
         this.nextIndex = log.lastIndex() + 1;
@@ -84,15 +85,20 @@ final class FollowerProgress {
     }
 
     long silentTicks() {
-        return silentTicks;
+        return silence.getSilentTicks();
     }
 
     DiskHealth getDiskHealth() {
         return diskHealth;
     }
 
+    /** Like {@link #getDiskHealth}, and counts a disk that has only just recovered as slow. */
+    DiskHealth getRecentDiskHealth() {
+        return diskHealth.includeRecentFault(hasRecentDiskFault);
+    }
+
     boolean isResponsive() {
-        return silentTicks < RaftTiming.RESPONSIVE_TICKS;
+        return silentTicks() < RaftTiming.RESPONSIVE_TICKS;
     }
 
     /** Returns whether the follower could lead, and lags the commit index by at most two ticks. */
@@ -101,11 +107,8 @@ final class FollowerProgress {
     }
 
     void tick() {
-        if (graceTicks < RaftTiming.MAX_GRACE_TICKS && state.listener.isReceivingSlowly(nodeId)) {
-            graceTicks++;
-        } else {
-            silentTicks++;
-        }
+        silence.tick(nodeId);
+
         channel = state.listener.getEntryChannel(nodeId);
         heartbeatDue = true;
         caughtUpIndex = commitIndexAtLastTick;
@@ -150,10 +153,10 @@ final class FollowerProgress {
                 "%s received %s beyond the end of its log",
                 state,
                 accepted);
-        silentTicks = 0;
-        graceTicks = 0;
+        silence.recordMessage();
         electable = accepted.electable();
-        diskHealth = Objects.requireNonNullElse(accepted.diskHealth(), DiskHealth.MODERATE);
+        diskHealth = accepted.diskHealth();
+        hasRecentDiskFault = accepted.hasRecentDiskFault();
         acknowledgedReadRound = Math.max(acknowledgedReadRound, accepted.readRound());
         matchIndex = Math.max(matchIndex, accepted.durableIndex());
         if (accepted.verifiedIndex() >= nextIndex - 1) {
@@ -166,7 +169,7 @@ final class FollowerProgress {
     }
 
     void onRejected(AppendRejected rejected) {
-        silentTicks = 0;
+        silence.recordMessage();
         long rejectedIndex = rejected.rejectedIndex();
         boolean stale = rejectedIndex == 0 || (probing ? rejectedIndex != nextIndex - 1 : rejectedIndex >= nextIndex);
         if (stale) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -98,16 +99,15 @@ public final class Leader {
                 state.voters().stream().filter(this::isCaughtUpFollower).toList());
     }
 
-    /** Returns a voter that should lead because this replica's disk is slow or full, and a majority's disks are not. */
-    private Optional<Integer> findHealthierSuccessor() {
-        DiskHealth ownHealth = state.diskHealth.getCurrentHealth();
-        if (!ownHealth.isWorseThan(DiskHealth.MODERATE)) {
-            return Optional.empty();
-        }
-        DiskHealth worstAccepted = ownHealth == DiskHealth.FULL ? DiskHealth.SLOW : DiskHealth.FAST;
+    /** Returns a voter that should lead, if a majority without this replica has disks that are no worse than {@code worstAccepted}. */
+    private Optional<Integer> findHealthierSuccessor(
+            Function<FollowerProgress, DiskHealth> getHealth, DiskHealth worstAccepted) {
         List<Integer> candidates = state.voters().stream()
-                .filter(nodeId ->
-                        isCaughtUpFollower(nodeId) && !getDiskHealth(nodeId).isWorseThan(worstAccepted))
+                .filter(nodeId -> isCaughtUpFollower(nodeId)
+                        && requireNonNull(followers.get(nodeId)).silentTicks() <= RaftTiming.MAX_DISK_REPORT_AGE_TICKS
+                        && !getHealth
+                                .apply(requireNonNull(followers.get(nodeId)))
+                                .isWorseThan(worstAccepted))
                 .toList();
         // Otherwise the successor's commits would still wait for this disk.
         return ReplicaState.isMajority(state.voters(), candidates::contains)
@@ -117,17 +117,14 @@ public final class Leader {
 
     /** Returns whether the follower {@code nodeId} has, or recently had, a bad disk that is worse than this one. */
     public boolean hasWorseDisk(int nodeId) {
-        return getDiskHealth(nodeId)
-                .isWorseThan(Comparators.max(DiskHealth.MODERATE, state.diskHealth.getReportedHealth()));
+        return requireNonNull(followers.get(nodeId))
+                .getRecentDiskHealth()
+                .isWorseThan(Comparators.max(DiskHealth.MODERATE, state.diskHealth.getRecentHealth()));
     }
 
     /** Returns whether every majority of the voters included a full disk at the last tick. */
     public boolean isQuorumDiskFull() {
         return isQuorumDiskFull;
-    }
-
-    private DiskHealth getDiskHealth(int followerId) {
-        return requireNonNull(followers.get(followerId)).getDiskHealth();
     }
 
     private Optional<Integer> chooseCandidate(List<Integer> candidates) {
@@ -218,11 +215,25 @@ public final class Leader {
     }
 
     private void handOverIfDiskIsDegraded() {
+        DiskHealth ownHealth = state.diskHealth.getCurrentHealth();
+        if (ownHealth == DiskHealth.STALLED
+                && state.diskHealth.getLogStallTicks() <= RaftTiming.FORCED_HANDOVER_STALL_TICKS) {
+            // The write may still finish, so no open transaction is aborted yet.
+            findHealthierSuccessor(FollowerProgress::getDiskHealth, DiskHealth.FAST)
+                    .ifPresent(state.listener::onSuccessorChosen);
+            return;
+        }
         if (ticksUntilDiskHandover > 0) {
             ticksUntilDiskHandover--;
             return;
         }
-        findHealthierSuccessor().ifPresent(nodeId -> {
+        Optional<Integer> successor = switch (ownHealth) {
+            case FAST, MODERATE -> Optional.empty();
+            case SLOW -> findHealthierSuccessor(FollowerProgress::getRecentDiskHealth, DiskHealth.FAST);
+            case STALLED -> findHealthierSuccessor(FollowerProgress::getDiskHealth, DiskHealth.MODERATE);
+            case FULL -> findHealthierSuccessor(FollowerProgress::getRecentDiskHealth, DiskHealth.SLOW);
+        };
+        successor.ifPresent(nodeId -> {
             LOG.warn(
                     "{} hands its leadership to node {}, because its disk is {}",
                     state,

@@ -37,7 +37,7 @@ public sealed interface RaftMessage {
      * @param verifiedIndex the end of the prefix that is known to match the leader's log
      * @param durableIndex how much of that prefix is fsynced
      * @param electable whether the follower has recovered, has a usable state machine, and is not about to stop
-     * @param diskHealth null from a release that does not report it
+     * @param hasRecentDiskFault whether the disk was worse than {@link DiskHealth#MODERATE} so recently that the fault may recur
      */
     record AppendAccepted(
             int groupId,
@@ -46,7 +46,8 @@ public sealed interface RaftMessage {
             long durableIndex,
             long readRound,
             boolean electable,
-            @Nullable DiskHealth diskHealth)
+            DiskHealth diskHealth,
+            boolean hasRecentDiskFault)
             implements TermMessage {}
 
     /** Reports a mismatch at {@code rejectedIndex}; the logs may match at {@code hintIndex}. */

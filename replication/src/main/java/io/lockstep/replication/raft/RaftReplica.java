@@ -20,6 +20,7 @@ import io.lockstep.replication.raft.RaftMessage.TermMessage;
 import io.lockstep.replication.raft.RaftMessage.TimeoutNow;
 import io.lockstep.replication.raft.RaftMessage.VoteRequest;
 import io.lockstep.replication.raft.RaftMessage.VoteResponse;
+import io.lockstep.runtime.PeerHealth;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * querying --peers replied--> below floor --log durable up to the floor--> follower     (RestartRecovery)
- * follower --timeout--> pre-candidate --quorum--> candidate --quorum--> leader          (Election)
+ * follower --leader fails--> pre-candidate --quorum--> candidate --quorum--> leader     (Election)
  * any role --higher term--> follower;  leader --no quorum, or stalled disk--> follower
  * </pre>
  */
@@ -101,11 +102,25 @@ public final class RaftReplica {
                 LOG.warn("{} steps down in term {}: no quorum responds, or its disk is stalled", state, state.term());
                 becomeFollower();
             }
-        } else if (isElectable() && countsTowardElection && --ticksUntilElection <= 0) {
+        } else if (isElectable() && countsTowardElection && isElectionDue()) {
             startElection(ElectionKind.PRE_VOTE);
         } else if (election != null) {
             election.requestVotes();
         }
+    }
+
+    /** Signals that {@link PeerHealth#isStopped} has become true for some node. */
+    public void onPeerStopped() {
+        if (leader == null && isElectable() && follower.mustSucceedLeader()) {
+            startElection(ElectionKind.PRE_VOTE);
+        }
+    }
+
+    private boolean isElectionDue() {
+        if (follower.isLeaderStopped()) {
+            ticksUntilElection = Math.min(ticksUntilElection, RaftTiming.STOPPED_LEADER_TICKS);
+        }
+        return --ticksUntilElection <= 0 || follower.mustSucceedLeader();
     }
 
     /** Signals that earlier changes of the log have become durable. */
@@ -259,6 +274,13 @@ public final class RaftReplica {
                 : tryGrantVote(candidateId, request);
         long term = granted ? request.term() : state.term();
         state.send(candidateId, new VoteResponse(state.groupId, term, request.kind(), request.incarnation(), granted));
+        if (request.kind() == ElectionKind.PRE_VOTE
+                && election == null
+                && isElectable()
+                && !request.lastPosition().isAtLeast(log.lastPosition())) {
+            // The candidate lacks entries that this replica has, and neither hears from a leader.
+            startElection(ElectionKind.PRE_VOTE);
+        }
     }
 
     /** Raft thesis, section 9.6: a pre-vote changes no term, so a rejoining replica cannot depose a leader. */

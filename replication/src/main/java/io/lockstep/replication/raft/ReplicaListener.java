@@ -1,13 +1,13 @@
 package io.lockstep.replication.raft;
 
 import io.lockstep.replication.EntryView;
+import io.lockstep.runtime.PeerHealth;
 
 /** What a {@link RaftReplica} needs from the node that hosts it. */
 public interface ReplicaListener {
     void send(int nodeId, RaftMessage message);
 
-    /** Returns whether the messages of {@code nodeId} may be waiting behind a large one that is still arriving. */
-    boolean isReceivingSlowly(int nodeId);
+    PeerHealth getPeerHealth();
 
     /** Returns the current channel to the replica on {@code nodeId}. */
     EntryChannel getEntryChannel(int nodeId);
@@ -18,7 +18,7 @@ public interface ReplicaListener {
     /** Signals that this replica may no longer accept proposals. */
     void onLeadershipEnded();
 
-    /** Signals that this leader is leaving, and that the voter {@code nodeId} can take over. Repeats every tick. */
+    /** Signals that this leader is leaving or its log has stalled, and that the voter {@code nodeId} can take over. Repeats every tick. */
     void onSuccessorChosen(int nodeId);
 
     /** Signals that the voter {@code nodeId} must take over from this leader, even if that aborts work. */

@@ -3,6 +3,7 @@ package io.lockstep.replication.wal;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Comparators;
 import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.replication.raft.DiskHealth;
 import io.lockstep.runtime.EventLoop;
@@ -22,6 +23,9 @@ final class FrameWriter {
     private static final Logger LOG = LoggerFactory.getLogger(FrameWriter.class);
     private static final long WRITE_RETRY_NANOS = SECONDS.toNanos(1);
 
+    /** A write that has spanned this many ticks has taken at least 400 ms. */
+    private static final int STALL_TICKS = 5;
+
     private final NodeRuntime runtime;
     private final EventLoop loop;
     private final SegmentFiles files;
@@ -39,6 +43,11 @@ final class FrameWriter {
     private long sequence;
     private boolean writing;
     private boolean hasWriteFailed;
+
+    /** Cleared off the loop, so that a busy loop does not look like a stalled disk. */
+    private volatile boolean isWriteInFlight;
+
+    private int inFlightTicks;
 
     private record SealedFrame(long location, int length, List<ByteBuffer> parts) {}
 
@@ -89,7 +98,18 @@ final class FrameWriter {
     }
 
     DiskHealth getDiskHealth() {
-        return hasWriteFailed ? DiskHealth.FULL : syncTimes.getHealth();
+        if (hasWriteFailed) {
+            return DiskHealth.FULL;
+        }
+        if (inFlightTicks >= STALL_TICKS) {
+            return DiskHealth.STALLED;
+        }
+        // If all disks stall at once, no replica may still count as fast when the first counts as stalled.
+        return Comparators.max(syncTimes.getHealth(), inFlightTicks > 1 ? DiskHealth.MODERATE : DiskHealth.FAST);
+    }
+
+    void tick() {
+        inFlightTicks = isWriteInFlight ? inFlightTicks + 1 : 0;
     }
 
     void setIdleListener(Runnable listener) {
@@ -143,9 +163,15 @@ final class FrameWriter {
 
     private void writeFrame(SealedFrame frame) {
         long startNanos = loop.nowNanos();
+        isWriteInFlight = true;
+        inFlightTicks = 0;
         loop.runBlocking(
                 // The end is taken off the loop, so that a busy loop does not look like a slow disk.
-                () -> tryWriteAndSync(frame) ? OptionalLong.of(loop.nowNanos()) : OptionalLong.empty(),
+                () -> {
+                    boolean isDurable = tryWriteAndSync(frame);
+                    isWriteInFlight = false;
+                    return isDurable ? OptionalLong.of(loop.nowNanos()) : OptionalLong.empty();
+                },
                 endNanos -> {
                     hasWriteFailed = endNanos.isEmpty();
                     if (endNanos.isPresent()) {

@@ -121,6 +121,7 @@ public final class WriteAheadLog {
     }
 
     public void tick() {
+        writer.tick();
         if (tickCount++ % DISK_SPACE_CHECK_TICKS == 0) {
             loop.runBlocking(runtime.disk()::usableBytes, bytes -> usableDiskBytes = bytes, runtime::halt);
         }
@@ -145,7 +146,7 @@ public final class WriteAheadLog {
         return writer;
     }
 
-    DiskHealth getDiskHealth() {
+    public DiskHealth getDiskHealth() {
         return isDiskAlmostFull() ? DiskHealth.FULL : writer.getDiskHealth();
     }
 

@@ -7,6 +7,7 @@ import io.lockstep.runtime.Address;
 import io.lockstep.runtime.BulkMessage;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.PeerHealth;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.runtime.system.peer.ClusterSecret;
@@ -26,6 +27,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,35 @@ class PeerNetworkTest {
     void refusesNodeWithAnotherSecret(boolean tls) throws Exception {
         assertThat(callEcho("b".repeat(32), tls, tls, new Payload(new byte[1]), 2))
                 .isEmpty();
+    }
+
+    @Test
+    void idlePeerThatStopsIsDetectedUntilItReturns() throws Exception {
+        InetSocketAddress serverAddress = findFreeAddress();
+        try (SystemRuntime caller = startNode(0, findFreeAddress(), SECRET, false)) {
+            PeerHealth health = caller.network().getPeerHealth();
+            Semaphore stops = new Semaphore(0);
+            health.addStopListener(caller.loop(0), stops::release);
+            caller.network().setPeerAddress(1, "127.0.0.1:" + serverAddress.getPort());
+            RpcEndpoint client = RpcEndpoint.bindClient(caller.network(), 0);
+            for (int start = 0; start < 2; start++) {
+                try (SystemRuntime server = startNode(1, serverAddress, SECRET, false)) {
+                    RpcEndpoint.bind(server.network(), ECHO, (_, message, responder) -> responder.accept(message));
+                    BlockingQueue<Boolean> results = new LinkedBlockingQueue<>();
+                    do {
+                        caller.loop(0)
+                                .execute(() -> client.call(
+                                        ECHO,
+                                        new Payload(new byte[1]),
+                                        SECONDS.toNanos(1),
+                                        _ -> results.add(true),
+                                        () -> results.add(false)));
+                    } while (!results.take());
+                    assertThat(health.isStopped(1)).isFalse();
+                }
+                assertThat(stops.tryAcquire(60, SECONDS)).isTrue();
+            }
+        }
     }
 
     @Test

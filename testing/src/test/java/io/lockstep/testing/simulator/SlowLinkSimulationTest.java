@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Role;
-import io.lockstep.runtime.AbstractNetwork;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.Codec;
@@ -89,7 +88,12 @@ class SlowLinkSimulationTest extends ScriptedSimulationBase {
             simulation.runFor(STEP);
             busyUntilNanosByReceiverId.forEach((receiverId, busyUntilNanos) -> {
                 if (busyUntilNanos > simulation.nowNanos() + STEP.toNanos()) {
-                    ((AbstractNetwork) simulation.node(receiverId).process().network()).recordSlowTransfer(slowNodeId);
+                    simulation
+                            .node(receiverId)
+                            .process()
+                            .network()
+                            .getPeerHealth()
+                            .recordSlowTransfer(slowNodeId);
                 }
             });
         }

@@ -14,13 +14,14 @@ import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.PeerAdmission;
 import java.util.BitSet;
+import io.lockstep.runtime.PeerHealth;
+import io.lockstep.runtime.SilenceTimer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,9 +34,6 @@ public final class NodeTracker {
     private static final Logger LOG = LoggerFactory.getLogger(NodeTracker.class);
     private static final long DOWN_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
-    /** How long a status may wait behind large messages that are still arriving from its node. */
-    private static final long MAX_GRACE_NANOS = SECONDS.toNanos(30);
-
     /** Its sessions lose their locks with its registration, and it ends those sessions well within this time. */
     private static final long SIDECAR_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
@@ -47,8 +45,10 @@ public final class NodeTracker {
 
     private final Map<Integer, Observation> observations = new HashMap<>();
     private final MetadataEditor metadata;
+    private final PeerHealth peerHealth;
 
-    public NodeTracker(MetadataEditor metadata) {
+    public NodeTracker(MetadataEditor metadata, PeerHealth peerHealth) {
+        this.peerHealth = peerHealth;
         this.metadata = metadata;
     }
 
@@ -109,7 +109,7 @@ public final class NodeTracker {
     }
 
     public long getSilenceNanos(int nodeId) {
-        return getObservation(nodeId).silenceNanos;
+        return getObservation(nodeId).silence.getElapsedTicks() * SilenceTimer.TICK_NANOS;
     }
 
     /** Returns false if a live node at another address has the same id. The node will start with {@code latestCut}. */
@@ -189,8 +189,7 @@ public final class NodeTracker {
         }
         if (received.isNewerThan(observation.latest)) {
             observation.latest = received;
-            observation.silenceNanos = 0;
-            observation.graceNanos = 0;
+            observation.silence.recordMessage();
             ClusterNode node = requireNonNull(metadata.findNode(status.nodeId()));
             if (node.isStopped() != status.isLeaseReleased()) {
                 metadata.putNode(node.withStopped(status.isLeaseReleased()));
@@ -198,17 +197,16 @@ public final class NodeTracker {
         }
     }
 
-    /** Counts silence in ticks of {@code tickNanos}, so that a pause of this process does not count against others. */
-    public void updateLiveness(long tickNanos, IntPredicate isReceivingSlowly) {
+    /** Runs every {@link SilenceTimer#TICK_NANOS}. */
+    public void updateLiveness() {
+
         ClusterMetadata current = metadata.current();
         long deadTimeoutNanos =
                 DOWN_TIMEOUT_NANOS + SECONDS.toNanos(current.settings().deadNodeTimeoutSeconds());
         for (ClusterNode node : current.nodes().values()) {
             Observation observation = getObservation(node.nodeId());
-            observation.silenceNanos += tickNanos;
-            if (observation.graceNanos < MAX_GRACE_NANOS && isReceivingSlowly.test(node.nodeId())) {
-                observation.graceNanos += tickNanos;
-            }
+            observation.silence.tick(node.nodeId());
+
             Liveness liveness = observation.computeLiveness(node.liveness(), deadTimeoutNanos);
             if (liveness != node.liveness()) {
                 LOG.info("Node {} changed from {} to {}", node.nodeId(), node.liveness(), liveness);
@@ -237,7 +235,7 @@ public final class NodeTracker {
     }
 
     private Observation getObservation(int nodeId) {
-        return observations.computeIfAbsent(nodeId, _ -> new Observation());
+        return observations.computeIfAbsent(nodeId, _ -> new Observation(new SilenceTimer(peerHealth)));
     }
 
     private static final class IndexedStatus {
@@ -275,8 +273,11 @@ public final class NodeTracker {
         /** A cut that the process has before it serves anything, or -1. */
         long initialCut = -1;
 
-        long silenceNanos;
-        long graceNanos;
+        final SilenceTimer silence;
+
+        Observation(SilenceTimer silence) {
+            this.silence = silence;
+        }
 
         @Nullable
         IndexedStatus findStatusOf(ReplicaKey key) {
@@ -308,10 +309,11 @@ public final class NodeTracker {
         }
 
         Liveness computeLiveness(Liveness previous, long deadTimeoutNanos) {
-            if (silenceNanos - graceNanos > deadTimeoutNanos) {
+            long silenceNanos = silence.getSilentTicks() * SilenceTimer.TICK_NANOS;
+            if (silenceNanos > deadTimeoutNanos) {
                 return Liveness.DEAD;
             }
-            if (silenceNanos - graceNanos > DOWN_TIMEOUT_NANOS) {
+            if (silenceNanos > DOWN_TIMEOUT_NANOS) {
                 return previous == Liveness.DEAD ? Liveness.DEAD : Liveness.DOWN;
             }
             if (latest == null) {

@@ -191,7 +191,9 @@ final class PeerLink {
         }));
         loop.io().register(dialed).addListener(_ -> {
             dialed.closeFuture().addListener(onFailed);
-            dialed.connect(resolved).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            dialed.connect(resolved)
+                    .addListener(connected -> network.getStopDetector().onConnectFinished(peerId, connected.cause()))
+                    .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         });
     }
 

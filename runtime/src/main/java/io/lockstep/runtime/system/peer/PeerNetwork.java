@@ -44,6 +44,7 @@ public final class PeerNetwork extends AbstractNetwork {
     private final Metrics metrics;
     private final LargeArrays largeArrays;
     private final AddressResolver resolver = new AddressResolver();
+    private final StopDetector stopDetector = new StopDetector(this);
     private final Map<Integer, String> peerAddresses = new ConcurrentHashMap<>();
     private final Map<Channel, AdmittedPeer> admittedPeers = new ConcurrentHashMap<>();
     private final AtomicBoolean isAdmissionCheckScheduled = new AtomicBoolean();
@@ -149,6 +150,10 @@ public final class PeerNetwork extends AbstractNetwork {
         }
     }
 
+    StopDetector getStopDetector() {
+        return stopDetector;
+    }
+
     AddressResolver getResolver() {
         return resolver;
     }
@@ -169,7 +174,12 @@ public final class PeerNetwork extends AbstractNetwork {
         AdmittedPeer peer = new AdmittedPeer(peerId, peerAddress, introduction);
         admittedPeers.put(channel, peer);
         channel.closeFuture().addListener(_ -> admittedPeers.remove(channel));
-        return checkAdmission(channel, peer);
+        if (!checkAdmission(channel, peer)) {
+            return false;
+        }
+        getPeerHealth().recordConnection(peerId);
+        channel.closeFuture().addListener(_ -> stopDetector.onConnectionClosed(peerId));
+        return true;
     }
 
     private boolean checkAdmission(Channel channel, AdmittedPeer peer) {

@@ -135,7 +135,7 @@ final class PeerReceiver extends ByteToMessageDecoder {
         missingByteCount -= byteCount;
         attachmentReadCount++;
         if (System.nanoTime() - attachmentStartNanos > MIN_SLOW_TRANSFER_NANOS) {
-            network.recordSlowTransfer(peerId);
+            network.getPeerHealth().recordSlowTransfer(peerId);
         }
     }
 

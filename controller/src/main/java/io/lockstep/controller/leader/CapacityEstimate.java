@@ -1,0 +1,74 @@
+package io.lockstep.controller.leader;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Searches for the share of its normal work that one node can carry. A node looks healthy once its work has left, so that
+ * cannot be measured directly: the share falls while the node is overloaded, and rises in steps while it is not.
+ */
+final class CapacityEstimate {
+    private static final int STEP_PERCENT = 25;
+
+    /** How long a decrease needs to show in the event loop delay. */
+    private static final long SETTLE_NANOS = SECONDS.toNanos(2);
+
+    /** The healthy time that each increase needs. It doubles whenever an increase has led to a relapse. */
+    private static final long MIN_INCREASE_DELAY_NANOS = SECONDS.toNanos(8);
+
+    private static final long MAX_INCREASE_DELAY_NANOS = MINUTES.toNanos(4);
+
+    /** After this healthy time at the full share, a new fault is no relapse. */
+    private static final long RELAPSE_WINDOW_NANOS = MINUTES.toNanos(2);
+
+    enum Condition {
+        HEALTHY,
+        /** Neither a decrease nor an increase would help. */
+        UNCLEAR,
+        OVERLOADED,
+        /** Less work would not help. */
+        FAILING
+    }
+
+    private int percent;
+    private long nanosSinceDecrease = SETTLE_NANOS;
+    private long healthyNanos;
+    private long increaseDelayNanos = MIN_INCREASE_DELAY_NANOS;
+    private boolean wasLastChangeAnIncrease;
+
+    CapacityEstimate(int percent) {
+        this.percent = percent;
+    }
+
+    /** Takes the node's condition over the last {@code elapsedNanos}, and returns its share in percent. */
+    int update(Condition condition, long elapsedNanos) {
+        nanosSinceDecrease += elapsedNanos;
+        healthyNanos = condition == Condition.HEALTHY ? healthyNanos + elapsedNanos : 0;
+        if (condition == Condition.FAILING) {
+            decreaseTo(0);
+        } else if (condition == Condition.OVERLOADED && nanosSinceDecrease >= SETTLE_NANOS) {
+            // A relapse returns to the share that the node has just carried.
+            decreaseTo(
+                    wasLastChangeAnIncrease && percent < 100
+                            ? percent - STEP_PERCENT
+                            : percent / 2 / STEP_PERCENT * STEP_PERCENT);
+        } else if (percent < 100 && healthyNanos >= increaseDelayNanos) {
+            percent += STEP_PERCENT;
+            healthyNanos = 0;
+            wasLastChangeAnIncrease = true;
+        } else if (percent == 100 && healthyNanos >= RELAPSE_WINDOW_NANOS) {
+            increaseDelayNanos = MIN_INCREASE_DELAY_NANOS;
+            wasLastChangeAnIncrease = false;
+        }
+        return percent;
+    }
+
+    private void decreaseTo(int newPercent) {
+        if (wasLastChangeAnIncrease) {
+            increaseDelayNanos = Math.min(2 * increaseDelayNanos, MAX_INCREASE_DELAY_NANOS);
+        }
+        wasLastChangeAnIncrease = false;
+        nanosSinceDecrease = 0;
+        percent = newPercent;
+    }
+}
