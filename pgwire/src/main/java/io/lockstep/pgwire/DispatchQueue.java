@@ -22,6 +22,14 @@ public final class DispatchQueue {
     /** At least 5,000 statements. A delay behind fewer comes from a pause, cold code or merely many connections. */
     static final int OVERLOAD_MESSAGE_COUNT = 25_000;
 
+    /**
+     * Overloaded turns get one part of the time for this many parts of the other turns. Otherwise refusals alone can keep
+     * every turn late, so that nothing is served. The rest of the excess waits in its clients.
+     */
+    private static final int SERVED_PARTS_PER_REFUSED_PART = 6;
+
+    private static final long MAX_REFUSAL_CREDIT_NANOS = MILLISECONDS.toNanos(50);
+
     private static final long MIN_SLICE_NANOS = MICROSECONDS.toNanos(150);
     private static final long MAX_SLICE_NANOS = MILLISECONDS.toNanos(1);
 
@@ -50,6 +58,7 @@ public final class DispatchQueue {
     private final Queue<Entry> longTurns = new ArrayDeque<>();
     private final Runnable sliceTask = this::runSlice;
     private long messageCount;
+    private long refusalCreditNanos = MAX_REFUSAL_CREDIT_NANOS;
     private long scheduledNanos;
     private boolean isScheduled;
 
@@ -92,9 +101,15 @@ public final class DispatchQueue {
         long now = startNanos;
         for (int remaining = entries.size(); remaining > 0 && now - startNanos < sliceNanos; remaining--) {
             Entry entry = entries.remove();
-            messageCount += entry.source.dispatchTurn(now - entry.enqueuedNanos > OVERLOAD_DELAY_NANOS
-                    && messageCount - entry.earlierMessageCount > OVERLOAD_MESSAGE_COUNT);
-            now = loop.nowNanos();
+            boolean isOverloaded = refusalCreditNanos > 0
+                    && now - entry.enqueuedNanos > OVERLOAD_DELAY_NANOS
+                    && messageCount - entry.earlierMessageCount > OVERLOAD_MESSAGE_COUNT;
+            messageCount += entry.source.dispatchTurn(isOverloaded);
+            long turnNanos = loop.nowNanos() - now;
+            now += turnNanos;
+            refusalCreditNanos = Math.min(
+                    MAX_REFUSAL_CREDIT_NANOS,
+                    refusalCreditNanos + (isOverloaded ? -turnNanos : turnNanos / SERVED_PARTS_PER_REFUSED_PART));
         }
         return now;
     }

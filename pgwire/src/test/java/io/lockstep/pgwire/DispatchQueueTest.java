@@ -81,4 +81,32 @@ class DispatchQueueTest {
 
         assertThat(turns).isSorted().filteredOn(isOverloaded -> isOverloaded).hasSize(expectedOverloadedCount);
     }
+
+    @Test
+    void refusalsThatKeepEveryTurnLateGetASeventhOfTheTime() {
+        List<Boolean> turns = new ArrayList<>();
+        for (int i = 0; i < 200; i++) {
+            addBusySource(turns);
+        }
+
+        simulation.runUntil(() -> turns.size() >= 8000, Duration.ofMinutes(1));
+
+        assertThat(turns.subList(1000, 8000))
+                .filteredOn(isOverloaded -> isOverloaded)
+                .hasSizeBetween(990, 1010);
+    }
+
+    /** Each of its turns takes 1 ms. */
+    private void addBusySource(List<Boolean> turns) {
+        queue.add(
+                new DispatchQueue.Entry(isOverloaded -> {
+                    turns.add(isOverloaded);
+                    loop.pause();
+                    simulation.runFor(Duration.ofMillis(1));
+                    loop.resume();
+                    addBusySource(turns);
+                    return DispatchQueue.MAX_MESSAGES_PER_TURN;
+                }),
+                false);
+    }
 }

@@ -185,6 +185,9 @@ final class ClientHandler implements FrontendHandler {
     @Override
     public void onBind(BindMessage message) {
         cancelIdleTimer();
+        if (executor.tryRefuseRequest(message.statementName())) {
+            return;
+        }
         LoopFuture<Void> binding = registry.bindPortal(message);
         if (binding.hasSucceeded()) {
             writeBindComplete();

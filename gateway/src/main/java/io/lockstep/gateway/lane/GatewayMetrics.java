@@ -3,10 +3,13 @@ package io.lockstep.gateway.lane;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.lockstep.runtime.EventLoop;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 
@@ -49,6 +52,7 @@ public final class GatewayMetrics {
         }
     }
 
+    private final Map<String, Counter> errorCountersBySqlState = new ConcurrentHashMap<>();
     private final MeterRegistry registry;
     private final OperationMeter reads;
     private final OperationMeter writes;
@@ -74,6 +78,8 @@ public final class GatewayMetrics {
     }
 
     public void countError(String sqlState) {
-        registry.counter("lockstep.gateway.errors", "sqlstate", sqlState).increment();
+        errorCountersBySqlState
+                .computeIfAbsent(sqlState, code -> registry.counter("lockstep.gateway.errors", "sqlstate", code))
+                .increment();
     }
 }

@@ -20,6 +20,10 @@ final class LazyTransaction {
         this.transaction = transaction;
     }
 
+    boolean isIdle() {
+        return state == State.IDLE;
+    }
+
     boolean isStarted() {
         return state == State.STARTED;
     }

@@ -67,6 +67,22 @@ public final class StatementExecutor {
         this.replies = new DeferredReplies(session);
     }
 
+    /**
+     * Refuses a request under overload before its first Bind is decoded, and returns whether it did. The request has started
+     * nothing that would need a rollback, so this costs a small part of a page read.
+     */
+    public boolean tryRefuseRequest(String statementName) {
+        if (!session.connection().isOverloaded()
+                || !lazyTransaction.isIdle()
+                || registry.mayHaveUnstartedPortals()
+                || !registry.getStatement(statementName).compiled().accessesRows()) {
+            return false;
+        }
+        session.lane().resources().metrics().countError(OVERLOADED.sqlState());
+        var _ = session.connection().sendError(OVERLOADED);
+        return true;
+    }
+
     /** Runs or continues {@code portal}. A {@code maxRowCount} of 0 means no limit. */
     public LoopFuture<Void> execute(Portal portal, int maxRowCount) {
         long rowLimit = maxRowCount == 0 || !portal.statement().returnsRows() ? ResultCursor.ALL_ROWS : maxRowCount;

@@ -31,23 +31,37 @@ class OverloadIT {
                 clients.add(closer.register(new WireClient(cluster.getUrl(0))));
             }
             List<String> expectedPage = clients.getFirst().query(SLOW_PAGE);
+            List<String> expectedPreparedPage = List.of();
+            for (WireClient client : clients) {
+                client.addParse("page", SLOW_PAGE);
+                client.addMessage('S');
+                client.readUntilReady();
+                addPreparedRead(client);
+                expectedPreparedPage = client.readUntilReady();
+            }
 
             // The pause makes all requests arrive at once, however fast the machine is.
             cluster.sendSignal(0, "STOP");
             for (int i = 0; i < CLIENT_COUNT; i++) {
-                sendRequests(clients.get(i), i);
+                sendRequests(clients.get(i), i, /* isPrepared= */ i % 2 == 0);
             }
             cluster.sendSignal(0, "CONT");
 
             int refusedReadCount = 0;
+            int refusedAtBindCount = 0;
             int committedCount = 0;
             for (WireClient client : clients) {
                 for (int i = 0; i < READS_PER_CLIENT; i++) {
                     List<String> replies = client.readUntilReady();
                     if (replies.contains(REFUSAL)) {
                         refusedReadCount++;
+                        refusedAtBindCount +=
+                                clients.indexOf(client) % 2 == 0 && replies.equals(List.of(REFUSAL, "ReadyForQuery I"))
+                                        ? 1
+                                        : 0;
                     } else {
-                        assertThat(replies).isEqualTo(expectedPage);
+                        assertThat(replies)
+                                .isEqualTo(clients.indexOf(client) % 2 == 0 ? expectedPreparedPage : expectedPage);
                     }
                 }
                 assertThat(client.readUntilReady()).containsExactly("BEGIN", "ReadyForQuery T");
@@ -57,6 +71,7 @@ class OverloadIT {
                 committedCount += isRefused ? 0 : 1;
             }
             assertThat(refusedReadCount).isStrictlyBetween(0, CLIENT_COUNT * READS_PER_CLIENT);
+            assertThat(refusedAtBindCount).isPositive();
             assertThat(committedCount).isStrictlyBetween(0, CLIENT_COUNT);
             session.execute("SET lockstep.read_consistency = 'latest'");
             assertThat(session.query("SELECT count(*) FROM visits")).isEqualTo(Integer.toString(committedCount));
@@ -64,9 +79,19 @@ class OverloadIT {
         }
     }
 
-    private static void sendRequests(WireClient client, int visitId) throws IOException {
+    private static void addPreparedRead(WireClient client) {
+        client.addBind("", "page", false);
+        client.addMessage('E', "", 0);
+        client.addMessage('S');
+    }
+
+    private static void sendRequests(WireClient client, int visitId, boolean isPrepared) throws IOException {
         for (int i = 0; i < READS_PER_CLIENT; i++) {
-            client.addMessage('Q', SLOW_PAGE);
+            if (isPrepared) {
+                addPreparedRead(client);
+            } else {
+                client.addMessage('Q', SLOW_PAGE);
+            }
         }
         for (String sql : List.of("BEGIN", "INSERT INTO visits VALUES (" + visitId + ")", "COMMIT")) {
             client.addMessage('Q', sql);
