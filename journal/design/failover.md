@@ -52,4 +52,27 @@ return. It starts at 5 s and grows with each relapse. The price is that a single
 | The same, when another node of the trio was slow until just then | Up to 12 s, because that node must first prove healthy |
 | A node is delayed whenever it leads more than two of its four shards | After five minutes it leads exactly two for over 98% of the time |
 
-**None of this has run on separate machines.** On 24 loaded machines the threshold of six times the peers' delay may be too high to catch a machine at half speed, since its peers are delayed too.
+A run of the *old* detector on 12 machines, whose hosts stole 50 to 70% from three of them, changed three rules:
+
+| Observed | Rule |
+| --- | --- |
+| Two nodes of a trio were slow, and the third could not exceed 1.5 times the mean. One kept its shards for 85 s, at a write p99 of 6.7 s | A node whose share is zero gives up everything |
+| A mark cleared three times, because the threshold rose with the peers' delay, to 29 ms | A share rises only after 8 s within twice the peers' delay |
+| Two of the controller's three voters were slow, and a cut took 24 to 51 ms instead of 7 | One voter then moves. A single slow follower delays nothing, and stays |
+
+**The new rules have not run on separate machines.** The threshold of six times the peers' delay still misses a slow machine while a third of its peers are slow too.
+
+## Measurements
+
+`testing/measure-failover.sh DIR PORT FAULT --rate 20000 --threads 2 --write-connections 1500 --skip-verify`: three nodes and their client on five cores of a 32-core virtual machine, on which four other
+clusters ran. The versions alternated, three runs each, before the last three rules. No answer was wrong. The faults use separate mechanisms, so each row shows one change.
+
+| Fault of node 2 | Slowest write before, ms | After | Worst second of token reads, p99 before, ms | After |
+| --- | --- | --- | --- | --- |
+| `kill -9` | 1,163; 1,106; 1,114 | **123; 115; 146** | 1,180; 1,044; 1,065 | 276; 218; 287 |
+| `kill -STOP` | 1,016; 1,114; 1,212 | **799; 889; 877** | 868; 1,180; 1,163 | 1,032; 995; 975 |
+| Hung fsync | 5,669; 6,291; 6,423, and 70 to 429 errors | **561; 487; 590**, and no error | 5,439; 6,554; 6,521 | 590; 590; 758 |
+| Stopped for 50 of every 100 ms | 103; 100; 122 | 122; 111; 126 | 155; 118; 130 | 127; 81; 147 |
+
+**At half speed nothing improved in this test:** the write p99 stayed at 40 to 70 ms for about five seconds in both versions, although the first leaderships now leave sooner. Some writes wait as long as
+the node leads any shard, and its share needs two halvings of 2 s each to reach zero. What changed is the return, which this test does not reach.

@@ -45,7 +45,7 @@ These are counts from the planners; we did not time a cluster of 25 nodes. Align
 | Shard copies; the least that balance alone needs | 20; 8 | 9; 7 | 21; 21 |
 
 - A dead node dissolves its cell. The eight copies that restore redundancy go first, and already to their final nodes.
-- The leaderships of a slow or lost node can go only to its two peers, which then lead 1.5 times the mean.
+- The leaderships of a slow or lost node can go only to its two peers, which then lead 1.5 times the mean, or one of them 3 times.
 
 We rejected shares by the capacity of a cell's smallest zone: replicas would be more even, but leaderships, which cost more, less so. A cluster that an earlier
 release placed keeps its sets until its nodes next change, because an upgrade is no cause to move data.

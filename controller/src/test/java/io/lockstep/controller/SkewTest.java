@@ -61,6 +61,25 @@ class SkewTest {
     }
 
     @Test
+    void twoSlowNodesOfATrioGiveUpAllLeadershipsAndTheControllersMajority() {
+        ControllerCluster cluster = warmUp(new ControllerCluster(
+                8, 12, new ClusterSettings(48, 3, 1, 1, 1, 1, 300), _ -> ControllerCluster.ALL_ROLES));
+        List<Integer> slowIds = List.of(0, 1);
+
+        runAtHalfSpeed(cluster, Duration.ofSeconds(10), slowIds::contains);
+
+        assertThat(cluster.countLedShards(2)).isEqualTo(12);
+        GroupPlacement controller = cluster.getMetadata().controller();
+        assertThat(controller.voters()).filteredOn(slowIds::contains).hasSize(1);
+        assertThat(controller.voters()).extracting(nodeId -> nodeId % 3).containsExactlyInAnyOrder(0, 1, 2);
+        assertThat(slowIds).doesNotContain(controller.leaderId());
+
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        assertThat(cluster.members.keySet()).allMatch(nodeId -> cluster.countLedShards(nodeId) == 4);
+        assertThat(cluster.getMetadata().controller().targetVersion()).isEqualTo(controller.targetVersion());
+    }
+
+    @Test
     void nodeKeepsTheLeadershipsThatItCanCarryAndRarelyTriesMore() {
         ControllerCluster cluster = warmUp(new ControllerCluster(7, 3));
         IntPredicate isOverloaded = nodeId -> nodeId == 1 && cluster.countLedShards(1) > 2;

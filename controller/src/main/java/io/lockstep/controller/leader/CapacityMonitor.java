@@ -40,6 +40,9 @@ final class CapacityMonitor {
     /** The slowest healthy machines reach 3 to 5, and moving their work cost more than it gained. */
     private static final int SLOW_FACTOR = 6;
 
+    /** A node that has lost work should be about as fast as those that took it. */
+    private static final int HEALTHY_FACTOR = 2;
+
     private final Map<Integer, CapacityEstimate> estimatesByNodeId = new HashMap<>();
     private final Map<Integer, Long> remainingWarmUpNanosByNodeId = new HashMap<>();
     private final MetadataEditor metadata;
@@ -80,7 +83,9 @@ final class CapacityMonitor {
                 .get((peers.size() - 1) * 2 / 3);
         long thresholdNanos = Math.max(MIN_SLOW_DELAY_NANOS, SLOW_FACTOR * reference.loopDelayNanos());
         for (ClusterNode node : peers) {
-            Condition condition = reference.isDiskImpaired() ? Condition.UNCLEAR : assessNode(node, thresholdNanos);
+            Condition condition = reference.isDiskImpaired()
+                    ? Condition.UNCLEAR
+                    : assessNode(node, reference.loopDelayNanos(), thresholdNanos);
             int percent = estimatesByNodeId
                     .computeIfAbsent(node.nodeId(), _ -> new CapacityEstimate(node.capacityPercent()))
                     .update(condition, elapsedNanos);
@@ -97,12 +102,13 @@ final class CapacityMonitor {
         }
     }
 
-    private Condition assessNode(ClusterNode node, long thresholdNanos) {
+    private Condition assessNode(ClusterNode node, long referenceDelayNanos, long thresholdNanos) {
         NodeStatus status = getStatus(node);
         if (status.isDiskImpaired()) {
             return Condition.FAILING;
         }
-        if (status.loopDelayNanos() <= thresholdNanos / 2 || remainingWarmUpNanosByNodeId.containsKey(node.nodeId())) {
+        if (status.loopDelayNanos() <= Math.max(MIN_SLOW_DELAY_NANOS / 2, HEALTHY_FACTOR * referenceDelayNanos)
+                || remainingWarmUpNanosByNodeId.containsKey(node.nodeId())) {
             return Condition.HEALTHY;
         }
         return status.loopDelayNanos() > thresholdNanos ? Condition.OVERLOADED : Condition.UNCLEAR;

@@ -1,5 +1,7 @@
 package io.lockstep.controller.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
@@ -8,6 +10,7 @@ import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.Role;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 
@@ -40,11 +43,13 @@ public final class GroupPlanner {
         int voterCount = Math.max(voters.size(), metadata.settings().replicationFactor());
         GroupPlacement repaired = retarget(metadata.controller(), placer.repair(voters, voterCount));
         GroupPlacement group = repaired.isMoving() ? repaired : retarget(repaired, placer.rebalance(voters));
+        group = group.isMoving() ? group : retarget(group, placer.replaceSlowMajority(voters));
         // Every cut waits for this leader, so it moves off a slow node, and for no other reason.
         ClusterNode leader = metadata.nodes().get(leaderId);
         return group.withPreferredLeader(group.targetVoters().stream()
                 .filter(nodeId -> leader != null && leader.isSlow() && metadata.isResponsive(nodeId))
-                .findFirst()
+                .max(Comparator.comparingInt(
+                        nodeId -> requireNonNull(metadata.nodes().get(nodeId)).capacityPercent()))
                 .orElse(GroupPlacement.NO_LEADER));
     }
 

@@ -100,12 +100,17 @@ final class LeaderPlanner {
         return isImprovement && !isDown(bestId) ? bestId : currentId;
     }
 
-    /** Returns the leaderships per capacity. A count above {@link #maxLeaderCount} is worse than any other, on any node. */
+    /**
+     * Returns the leaderships per capacity. A count above {@link #maxLeaderCount} is worse than any below it. A leadership on a
+     * node without capacity is worse still, unless nodes lead only one shard each.
+     */
     private double computeLoad(int nodeId, int leaderCount) {
         ClusterNode node = nodes.get(nodeId);
-        return leaderCount > maxLeaderCount
-                ? leaderCount
-                : (double) leaderCount / Math.max(1, node == null ? 0 : node.capacityPercent());
+        int capacityPercent = node == null ? 0 : node.capacityPercent();
+        if (capacityPercent == 0 && maxLeaderCount > 1) {
+            return (shards.size() + 1.0) * leaderCount;
+        }
+        return leaderCount > maxLeaderCount ? leaderCount : (double) leaderCount / Math.max(1, capacityPercent);
     }
 
     private boolean isDown(int nodeId) {

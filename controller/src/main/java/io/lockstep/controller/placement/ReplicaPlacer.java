@@ -123,6 +123,32 @@ final class ReplicaPlacer {
         return current;
     }
 
+    /** Returns the voters {@code current} with one slow node replaced, if every majority has one and the zone spread allows it. */
+    List<Integer> replaceSlowMajority(List<Integer> current) {
+        if (!current.stream().allMatch(this::isUp)) {
+            return current;
+        }
+        List<Integer> slowIds = current.stream()
+                .filter(nodeId -> getNode(nodeId).isSlow())
+                .sorted(byLoad.reversed())
+                .toList();
+        for (Integer source : current.size() - slowIds.size() > current.size() / 2 ? List.<Integer>of() : slowIds) {
+            List<Integer> result = new ArrayList<>(current);
+            result.remove(/* element */ source);
+            Multiset<String> zones = countZones(result);
+            for (int target : candidateIds) {
+                if (!current.contains(target)
+                        && isUp(target)
+                        && getNode(target).capacityPercent() == 100
+                        && zones.count(getZone(target)) <= zones.count(getZone(source))) {
+                    result.add(target);
+                    return recordChange(current, result);
+                }
+            }
+        }
+        return current;
+    }
+
     /** Returns {@code current} with one replica moved to a node of {@code goal}, if all their nodes are up. */
     List<Integer> moveToward(List<Integer> current, List<Integer> goal) {
         if (current.size() != goal.size()
@@ -167,10 +193,14 @@ final class ReplicaPlacer {
     }
 
     private String getZone(int nodeId) {
-        return requireNonNull(nodes.get(nodeId)).descriptor().zone();
+        return getNode(nodeId).descriptor().zone();
     }
 
     private boolean isUp(int nodeId) {
-        return mayHost(nodeId) && requireNonNull(nodes.get(nodeId)).isUp();
+        return mayHost(nodeId) && getNode(nodeId).isUp();
+    }
+
+    private ClusterNode getNode(int nodeId) {
+        return requireNonNull(nodes.get(nodeId));
     }
 }

@@ -53,10 +53,10 @@ class ShutdownSimulationTest {
     }
 
     @Test
-    void killingTheNodesInsteadDelaysClientsByAnElection() {
+    void cuttingThePowerInsteadDelaysClientsByAnElection() {
         startCluster(1);
 
-        restartNodesUnderLoad(nodeId -> simulation.node(nodeId).kill());
+        restartNodesUnderLoad(nodeId -> simulation.node(nodeId).crash());
 
         assertThat(Duration.ofNanos(maxLatencyNanos)).isGreaterThan(Duration.ofMillis(800));
     }
