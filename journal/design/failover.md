@@ -74,5 +74,5 @@ clusters ran. The versions alternated, three runs each, before the last three ru
 | Hung fsync | 5,669; 6,291; 6,423, and 70 to 429 errors | **561; 487; 590**, and no error | 5,439; 6,554; 6,521 | 590; 590; 758 |
 | Stopped for 50 of every 100 ms | 103; 100; 122 | 122; 111; 126 | 155; 118; 130 | 127; 81; 147 |
 
-**At half speed nothing improved in this test:** the write p99 stayed at 40 to 70 ms for about five seconds in both versions, although the first leaderships now leave sooner. Some writes wait as long as
-the node leads any shard, and its share needs two halvings of 2 s each to reach zero. What changed is the return, which this test does not reach.
+**At half speed nothing improved in this test:** the write p99 stayed at 40 to 70 ms for about five seconds in both versions. Some writes wait as long as
+the node leads any shard, and its share needed two further halvings of 2 s each to reach zero. So a delay of twice the threshold now halves it every 0.5 s.

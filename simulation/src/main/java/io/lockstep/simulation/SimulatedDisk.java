@@ -24,6 +24,7 @@ public final class SimulatedDisk implements Disk {
     private long usableBytes = 1L << 40;
     private List<String> unwritablePaths = List.of();
     private boolean full;
+    private boolean areSyncsHung;
     private boolean failNextSync;
     private boolean interruptAtSync;
     private long syncCount;
@@ -171,7 +172,15 @@ public final class SimulatedDisk implements Disk {
         }
     }
 
+    /** Makes every later sync wait forever. */
+    public void hangSyncs() {
+        areSyncsHung = true;
+    }
+
     void beginSync() throws IOException {
+        if (areSyncsHung && !interruptAtSync) {
+            throw new SimulatedLoop.RetryLaterError();
+        }
         if (interruptAtSync) {
             throw new ProcessEndedError();
         }

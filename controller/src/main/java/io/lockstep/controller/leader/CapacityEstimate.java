@@ -26,6 +26,8 @@ final class CapacityEstimate {
         /** Neither a decrease nor an increase would help. */
         UNCLEAR,
         OVERLOADED,
+        /** So overloaded that the last decrease cannot have been enough. */
+        SEVERELY_OVERLOADED,
         /** Less work would not help. */
         FAILING
     }
@@ -46,7 +48,7 @@ final class CapacityEstimate {
         healthyNanos = condition == Condition.HEALTHY ? healthyNanos + elapsedNanos : 0;
         if (condition == Condition.FAILING) {
             decreaseTo(0);
-        } else if (condition == Condition.OVERLOADED && nanosSinceDecrease >= SETTLE_NANOS) {
+        } else if (needsDecrease(condition)) {
             // A relapse returns to the share that the node has just carried.
             decreaseTo(
                     wasLastChangeAnIncrease && percent < 100
@@ -61,6 +63,14 @@ final class CapacityEstimate {
             wasLastChangeAnIncrease = false;
         }
         return percent;
+    }
+
+    /** After a relapse the share is near the right one, so each further step waits for the effect of the last. */
+    private boolean needsDecrease(Condition condition) {
+        boolean hasSettled = nanosSinceDecrease >= SETTLE_NANOS;
+        return condition == Condition.SEVERELY_OVERLOADED
+                ? hasSettled || increaseDelayNanos == MIN_INCREASE_DELAY_NANOS
+                : hasSettled && condition == Condition.OVERLOADED;
     }
 
     private void decreaseTo(int newPercent) {

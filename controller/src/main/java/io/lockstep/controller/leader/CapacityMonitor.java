@@ -111,6 +111,9 @@ final class CapacityMonitor {
                 || remainingWarmUpNanosByNodeId.containsKey(node.nodeId())) {
             return Condition.HEALTHY;
         }
+        if (status.loopDelayNanos() > 2 * thresholdNanos) {
+            return Condition.SEVERELY_OVERLOADED;
+        }
         return status.loopDelayNanos() > thresholdNanos ? Condition.OVERLOADED : Condition.UNCLEAR;
     }
 

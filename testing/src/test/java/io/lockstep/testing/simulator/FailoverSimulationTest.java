@@ -55,8 +55,7 @@ class FailoverSimulationTest extends ScriptedSimulationBase {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void hungDiskDelaysWritesByOneSecond(int nodeId) {
-        assertThat(measureWriteDelay(nodeId, node -> node.setMaxBlockingTime(Duration.ofDays(1))))
-                .isLessThan(Duration.ofSeconds(1));
+        assertThat(measureWriteDelay(nodeId, node -> node.disk().hangSyncs())).isLessThan(Duration.ofSeconds(1));
         assertThat(session.execute("SELECT node_id FROM lockstep.nodes WHERE slow"))
                 .isEqualTo("" + nodeId);
     }
@@ -83,18 +82,19 @@ class FailoverSimulationTest extends ScriptedSimulationBase {
         assertThat(voteRequests).isEmpty();
     }
 
-    /** Writes to all shards in turn, so that each write also needs a cut for the previous one. The fault comes within a write. */
+    /** Writes to all shards in turn, so that writes also need a cut for the previous one. */
     private Duration measureWriteDelay(int nodeId, Consumer<SimulatedNode> fault) {
         simulation.schedule(
                 simulation.random().nextLong(Duration.ofMillis(200).toNanos()),
                 () -> fault.accept(simulation.node(nodeId)));
-        long endNanos = simulation.nowNanos() + Duration.ofSeconds(6).toNanos();
+        long endNanos = simulation.nowNanos() + Duration.ofSeconds(4).toNanos();
         List<Duration> durations = new ArrayList<>();
         while (simulation.nowNanos() < endNanos) {
             long startNanos = simulation.nowNanos();
             session.execute(
                     "UPDATE counters SET value = value + 1 WHERE id = " + keys.get(durations.size() % SHARD_COUNT));
             durations.add(Duration.ofNanos(simulation.nowNanos() - startNanos));
+            simulation.runFor(Duration.ofMillis(durations.size() % 2 == 0 ? 10 : 0));
         }
         assertThat(session.queryInt("SELECT * FROM totals")).isEqualTo(durations.size());
         // The sum shows shards that fail over one after another.
