@@ -38,3 +38,22 @@ statements pipelined behind it in autocommit, and refusing `SET lockstep.token` 
 A client that limits its statements in flight, as a pool does, is never refused; its excess waits in the client. The first
 overload test had 768 reads in flight, so it could not have shown a refusal. The result of a test with enough connections is in
 [docs/guarantees.md](../../docs/guarantees.md).
+
+## When refusals are the load
+
+With 96,000 reads in flight and no hot key, a 3x step served almost nothing. A turn waits for one rotation of the queue. Once refusing one rotation takes over 50 ms,
+every turn is late, and stays so until the clients' backlog has been refused too.
+
+Two changes, which were measured only together: a request is refused at its first Bind, without an exception or a rollback, and overloaded turns get at most a seventh of the
+time. The command is in [docs/guarantees.md](../../docs/guarantees.md#measured-recovery); the versions alternated.
+
+| Three runs each | Before | After |
+| --- | --- | --- |
+| Reads per second on 48 connections | 106,000; 131,000; 150,000 | 133,000; 134,000; 182,000 |
+| Reads served per second, from the step to the end of the backlog | 7,000; 8,000; 6,000 | 78,000; 93,000; 104,000 |
+| Refusals | 4.3; 4.2; 4.0 million | 2.8; 2.9; 2.6 million |
+| Timeouts in the client | None | 391,000; 292; none |
+| Seconds from the end of the step to the end of the backlog | 10; 8; 7 | 12; 10; 9 |
+
+The first row shows only the noise, since neither change affects it. **Goodput rose twelvefold, and recovery became 2 s slower.** The nodes refuse only about 170,000 requests per second, so the
+rest of the excess still queues in the client. Meeting both targets needs cheaper refusals.

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The endpoints of one process and the delivery among them. A subclass adds the transport to other nodes. */
 public abstract class AbstractNetwork implements Network {
+    @SuppressWarnings("this-escape") // No constructor reads the clock.
     private final PeerHealth peerHealth = new PeerHealth(() -> loop(0).nowNanos());
 
     private final int nodeId;
