@@ -35,7 +35,8 @@ without an answer it stops.
 
 The controller multiplies the fraction of the matches that the join has visited by the fraction of its output that the view has taken, and extrapolates.
 We rejected the duration of the previous fan-out, which says nothing about another product, and the lag so far, which lets reads wait out one whole timeout first.
-The estimate covers only the running fan-out. A read that also needs the next one can still wait for its whole timeout.
+The estimate covers only the running fan-out. A read that also needs the next one waits until that has started. The longest reads below may have had another cause, which we fixed after these runs:
+the estimate ignored a read whose cut was skipped, although it needs the end of that span.
 
 ## Measurements
 

@@ -107,6 +107,23 @@ class FanOutBurstSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void readOfASkippedCutIsRefusedDuringTheFanOutThatEndsItsSpan() {
+        paddingLength = 1000;
+        createView(1, 1000, TuningConfig.DEFAULT);
+        limitViewRate(Duration.ofSeconds(15));
+        raisePrice();
+        simulation.runFor(Duration.ofMillis(100));
+        raisePrice();
+        // The scan leaves the session with a cut that the span will skip.
+        writer.execute("SELECT count(*) FROM products");
+        runForSeconds(20);
+
+        long startNanos = simulation.nowNanos();
+        assertThat(writer.query(READ_PAGE)).isEqualTo("ERROR 55P03");
+        assertThat(simulation.nowNanos() - startNanos).isLessThan(MILLISECONDS.toNanos(20));
+    }
+
+    @Test
     void fanOutDelaysNoBulkWrite() {
         createView(1, 1000, TuningConfig.DEFAULT);
         writer.execute("SET lockstep.atomicity = 'per_key'");

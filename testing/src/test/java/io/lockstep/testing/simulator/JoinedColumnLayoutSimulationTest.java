@@ -17,9 +17,9 @@ import org.junit.jupiter.api.Test;
 /** Compares indexes that are sorted or filtered by joined columns with their queries, while groups grow and shrink. */
 class JoinedColumnLayoutSimulationTest {
     /** A replica stores such a row in overflow blocks. */
- private static final int WIDE_ROW_BYTES = 9000;
+    private static final int WIDE_ROW_BYTES = 9000;
 
- private static final String GROUPED = "Sort keys from lookups";
+    private static final String GROUPED = "Sort keys from lookups";
     private static final String FILTERED = "Filter on lookups";
     private static final String ORDERS = " FROM orders o JOIN products p USING (product_id)";
 
@@ -29,7 +29,7 @@ class JoinedColumnLayoutSimulationTest {
     private static final ImmutableList<View> VIEWS = ImmutableList.of(
             new View(GROUPED, "SELECT o.seller, p.price, p.label, o.id" + ORDERS, "a", "b DESC", "id DESC"),
             new View(GROUPED, "SELECT o.seller, p.price, o.note, o.id" + ORDERS, "a", "b", "id"),
- new View(GROUPED, "SELECT p.seller, p.price, o.quantity, o.id" + ORDERS, "a DESC", "b", "c DESC", "id"),
+            new View(GROUPED, "SELECT p.seller, p.price, o.quantity, o.id" + ORDERS, "a DESC", "b", "c DESC", "id"),
             new View(GROUPED, "SELECT o.seller, o.quantity, p.price * o.quantity, o.id" + ORDERS, "a", "b", "c", "id"),
             new View(
                     GROUPED,
@@ -190,11 +190,15 @@ class JoinedColumnLayoutSimulationTest {
                         DO UPDATE SET seller = excluded.seller, price = excluded.price, label = excluded.label
                         """.formatted(simulation.random().nextInt(6), drawSkewed(3), drawValue(4), drawValue(3)));
             } else {
-                session.execute(
-                        """
+                session.execute("""
                         INSERT INTO orders VALUES (%d, %s, %s, %s, repeat('n', %d)) ON CONFLICT (id)
                         DO UPDATE SET seller = excluded.seller, product_id = excluded.product_id, quantity = excluded.quantity
-                        """.formatted(simulation.random().nextInt(300), drawSkewed(3), drawSkewed(6), drawSkewed(3), simulation.drawBoolean(0.1) ? WIDE_ROW_BYTES : 1));
+                        """.formatted(
+                                simulation.random().nextInt(300),
+                                drawSkewed(3),
+                                drawSkewed(6),
+                                drawSkewed(3),
+                                simulation.drawBoolean(0.1) ? WIDE_ROW_BYTES : 1));
             }
         }
     }

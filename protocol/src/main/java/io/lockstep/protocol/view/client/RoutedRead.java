@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.protocol.cluster.ReplicaFailures;
+import io.lockstep.protocol.cluster.ViewBacklog;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ViewMessage;
@@ -98,9 +99,13 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable, Replic
     }
 
     private long estimateDelayMillis() {
-        return router.cluster
-                .viewBacklog()
-                .estimateDelayMillis(query.dataflowId(), query.request().cut());
+        ViewBacklog backlog = router.cluster.viewBacklog();
+        if (backlog.fanOuts().isEmpty()) {
+            return 0;
+        }
+        MergedCuts mergedCuts = router.cluster.metadata().getMergedCuts(query.dataflowId());
+        return backlog.estimateDelayMillis(
+                query.dataflowId(), mergedCuts.roundUp(query.request().cut()));
     }
 
     @Override
