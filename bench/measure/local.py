@@ -6,12 +6,14 @@ import secrets
 import subprocess
 import sys
 import tempfile
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
 NAMESPACE_MARKER = "LOCKSTEP_MEASURE_IS_ISOLATED"
 FIRST_PORT = 5433
 PORTS_PER_HOST = 3
+POLL_SECONDS = 0.2
 
 # The relay returns each packet for the far address with its two addresses swapped, after half a round trip.
 DEVICE, NEAR_ADDRESS, FAR_ADDRESS = "delay0", "192.0.2.1", "192.0.2.2"
@@ -70,7 +72,11 @@ def run_locally(options: argparse.Namespace, common_arguments: list[str]) -> Non
         command += [f"--servers={','.join(hosts[:-1])}", f"--generators={hosts[-1]}"]
         if relay_cpu_count:
             start_relay(stack, take_cpus(relay_cpu_count), options.round_trip_ms)
-        for host in hosts[:-1]:
-            start_pinned(stack, take_cpus(options.cores_per_node), [*command, f"--name={host}"])
-        if start_pinned(stack, cpus, [*command, f"--name={hosts[-1]}"]).wait() != 0:
+        parts = [
+            start_pinned(stack, take_cpus(options.cores_per_node), [*command, f"--name={host}"]) for host in hosts[:-1]
+        ]
+        parts.append(start_pinned(stack, cpus, [*command, f"--name={hosts[-1]}"]))
+        while parts[-1].poll() is None and not any(part.poll() for part in parts):
+            time.sleep(POLL_SECONDS)
+        if any(part.poll() for part in parts):
             raise SystemExit(f"the run failed; the logs are in {options.output}")

@@ -6,6 +6,7 @@ import os
 import re
 import socket
 import statistics
+import tempfile
 import threading
 import time
 from collections.abc import Callable
@@ -95,13 +96,13 @@ def measure_median_millis(call: Callable[[], object], count: int) -> float:
 
 
 def measure_fsync_millis(directory: Path) -> float:
-    path = directory / "fsync-probe"
-    descriptor = os.open(path, os.O_CREAT | os.O_WRONLY | os.O_DSYNC)
-    try:
-        return measure_median_millis(lambda: os.pwrite(descriptor, bytes(4096), 0), 100)
-    finally:
-        os.close(descriptor)
-        path.unlink()
+    with tempfile.TemporaryFile(dir=directory) as file:
+
+        def sync_block() -> None:
+            os.pwrite(file.fileno(), bytes(4096), 0)
+            os.fdatasync(file.fileno())
+
+        return measure_median_millis(sync_block, 100)
 
 
 def measure_round_trip_millis(servers: list[Host]) -> float:

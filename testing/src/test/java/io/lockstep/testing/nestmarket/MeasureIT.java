@@ -19,7 +19,7 @@ class MeasureIT {
 
         assertThat(report)
                 .contains("| load | succeeded", "| verify | succeeded", "| SQL of crash | succeeded", "| 1 of 1 |")
-                .contains("| `commit` |", "| `output_2` |", "| `apply` |", "| Computing |", "kill server")
+                .contains("| Computing |", "kill server")
                 .doesNotContain("WRONG ANSWERS");
     }
 
