@@ -1,4 +1,4 @@
-"""The part of a load generator. The first one also leads the run: it starts each step, loads the data and verifies."""
+"""The part of a load generator. The first one also leads the run: it starts each step, runs SQL and verifies."""
 
 import math
 import os
@@ -15,6 +15,7 @@ from schedule import Step
 
 READY_TIMEOUT_SECONDS = 600
 MAX_LOAD_CONNECTIONS = 96
+MAX_LOAD_PROCESSES = 8
 
 
 class Generator:
@@ -67,8 +68,27 @@ class Generator:
         report_path.with_suffix(".html").unlink(missing_ok=True)
         return exit_code
 
+    def load_data(self, step_index: int) -> int:
+        schedule = self.context.schedule
+        process_count = min(len(self.context.generators), MAX_LOAD_PROCESSES)
+        connection_count = min(2 * len(self.context.servers), MAX_LOAD_CONNECTIONS)
+        return self.run_lockstep(
+            step_index,
+            ["bench", "load", *schedule.list_size_options()]
+            + [
+                f"--best-seller-orders={schedule.best_seller_orders}",
+                f"--connections={math.ceil(connection_count / process_count)}",
+                f"--seed={schedule.seed}",
+                *(
+                    [f"--process-count={process_count}", f"--process-index={self.generator_index}"]
+                    if process_count > 1
+                    else []
+                ),
+            ],
+        )
+
     def lead_step(self, step: Step, announcement: Announcement) -> int:
-        schedule, step_index = self.context.schedule, announcement.step_index
+        step_index = announcement.step_index
         if step.kind == "traffic":
             if step.sql:
                 arguments = (step_index, step.sql, announcement.start_time + step.warmup)
@@ -76,15 +96,7 @@ class Generator:
             return self.send_traffic(step, announcement)
         sleep_until(announcement.start_time)
         if step.kind == "load":
-            return self.run_lockstep(
-                step_index,
-                ["bench", "load", *schedule.list_size_options()]
-                + [
-                    f"--best-seller-orders={schedule.best_seller_orders}",
-                    f"--connections={min(2 * len(self.context.servers), MAX_LOAD_CONNECTIONS)}",
-                    f"--seed={schedule.seed}",
-                ],
-            )
+            return self.load_data(step_index)
         if step.kind == "verify":
             return self.run_lockstep(step_index, ["verify"])
         return self.run_sql(step_index, step.sql or "", announcement.start_time)
@@ -136,6 +148,8 @@ class Generator:
             step = self.context.schedule.steps[announcement.step_index]
             if step.kind == "traffic":
                 self.send_traffic(step, announcement)
+            elif step.kind == "load" and self.generator_index < MAX_LOAD_PROCESSES:
+                self.load_data(announcement.step_index)
 
 
 def run_generator(context: Context, generator_index: int) -> None:

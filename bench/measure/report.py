@@ -10,6 +10,7 @@ from typing import Any
 
 from machine_tables import print_activity, print_cores, print_long_jobs, print_stages
 from recordings import Event, Recording, read_recordings
+from sampler import INTERVAL_SECONDS
 from schedule import Schedule, Step, parse_schedule
 from tables import format_spread, print_table
 
@@ -165,7 +166,8 @@ def print_report(directories: list[Path], launcher: Path, prints_all_windows: bo
     print_requests(traffics, run["round_trip_millis"])
     print_generators(traffics, generators)
     print_stages(periods, servers)
-    print_cores(periods + [(name, event["start_time"], event["time"]) for name, _, event in jobs], servers)
+    job_periods = [(name, event["start_time"], event["time"]) for name, _, event in jobs]
+    print_cores(periods + [period for period in job_periods if period[2] - period[1] >= INTERVAL_SECONDS], servers)
     print_activity(periods, servers)
     print_long_jobs(jobs, servers, schedule)
     for traffic in traffics:

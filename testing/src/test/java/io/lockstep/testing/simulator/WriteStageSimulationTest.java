@@ -29,7 +29,8 @@ class WriteStageSimulationTest {
             if (!(message instanceof StreamMessage.Frames)) {
                 return message;
             }
-            simulation.schedule(EXCHANGE_DELAY.toNanos(), () -> simulation.network().deliver(sender, destination, message));
+            simulation.schedule(
+                    EXCHANGE_DELAY.toNanos(), () -> simulation.network().deliver(sender, destination, message));
             return null;
         });
 
@@ -50,7 +51,8 @@ class WriteStageSimulationTest {
         long count = 0;
         for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
             var metrics = simulation.node(nodeId).process().metrics();
-            for (Timer timer : metrics.get("lockstep.write.stage").tag("stage", stage).timers()) {
+            for (Timer timer :
+                    metrics.get("lockstep.write.stage").tag("stage", stage).timers()) {
                 totalMillis += timer.totalTime(MILLISECONDS);
                 count += timer.count();
             }
