@@ -171,7 +171,8 @@ class SkewTest {
         ControllerCluster cluster = startPartitionedViews();
         List<List<Integer>> initial = getViewLayout(cluster);
         cluster.readLoadByPartition = partition -> partition == 1 ? 10_000 : 0;
-        cluster.simulation.runFor(Duration.ofSeconds(30));
+        // Any imbalance is ignored for 10 minutes, so only a longer one tests the minimum load.
+        cluster.simulation.runFor(Duration.ofMinutes(12));
         cluster.readLoadByPartition = partition -> partition == 1 ? 10_000_000 : 0;
         cluster.simulation.runFor(Duration.ofSeconds(4));
         cluster.readLoadByPartition = _ -> 0;
