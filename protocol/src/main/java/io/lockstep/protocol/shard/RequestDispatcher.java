@@ -41,6 +41,9 @@ final class RequestDispatcher {
     private static final long RELAY_AFTER_NANOS = SECONDS.toNanos(2);
 
     private static final long UNAVAILABLE_AFTER_NANOS = SECONDS.toNanos(10);
+    /** Applies once a shard has been found unavailable, so that its requests do not occupy all connections of a pool. */
+    private static final long STILL_UNAVAILABLE_AFTER_NANOS = MILLISECONDS.toNanos(100);
+
     private static final long STALLED_AFTER_NANOS = SECONDS.toNanos(60);
 
     private final ClusterView cluster;
@@ -145,6 +148,9 @@ final class RequestDispatcher {
         private long lastContactNanos = loop.nowNanos();
         private long nextQueryNanos = lastContactNanos;
 
+        /** Until then, unless a leader responds, the shard is presumed to have none. */
+        private long outageEndNanos = lastContactNanos;
+
         Route(int shardId) {
             this.shardId = shardId;
         }
@@ -235,6 +241,7 @@ final class RequestDispatcher {
                         writers.computeIfAbsent(sender, address -> new RequestBatchWriter(endpoint, address, clientId));
                 term = status.term();
                 lastContactNanos = now;
+                outageEndNanos = now;
                 for (PendingRequest request : copyRequests()) {
                     if (resendsAll || request.sendCount == 0) {
                         send(request, now);
@@ -280,7 +287,7 @@ final class RequestDispatcher {
             if (hasCancellations && leader != null && oldestAgeNanos >= TICK_NANOS) {
                 sendCancellations(leader.destination);
             }
-            if (oldestAgeNanos >= RETRANSMIT_NANOS) {
+            if (oldestAgeNanos >= RETRANSMIT_NANOS || now - outageEndNanos < 0) {
                 copyRequests().forEach(request -> retransmitOrFail(request, now));
             }
         }
@@ -297,8 +304,15 @@ final class RequestDispatcher {
         }
 
         private void retransmitOrFail(PendingRequest request, long now) {
-            if (Math.min(now - request.createdNanos, now - lastContactNanos) > UNAVAILABLE_AFTER_NANOS
-                    || now - request.createdNanos > computeTimeoutNanos(request)) {
+            // A request that has been sent may have an outcome, so it keeps its full timeout.
+            long timeoutNanos = request.sendCount == 0 && now - outageEndNanos < 0
+                    ? STILL_UNAVAILABLE_AFTER_NANOS
+                    : UNAVAILABLE_AFTER_NANOS;
+            boolean isUnavailable = Math.min(now - request.createdNanos, now - lastContactNanos) > timeoutNanos;
+            if (isUnavailable) {
+                outageEndNanos = now + UNAVAILABLE_AFTER_NANOS;
+            }
+            if (isUnavailable || now - request.createdNanos > computeTimeoutNanos(request)) {
                 remove(request);
                 request.onResult(ShardResult.ofError(shardId, createUnavailableError(request)));
             } else if (leader != null && now - request.retransmitNanos >= 0) {

@@ -173,6 +173,31 @@ class DegradedNodeSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void writesToADeadShardFailQuicklyAfterTheFirst() {
+        startCluster(
+                5,
+                new ClusterSettings(2, 1, 1, 0, 1, 2, 300),
+                id -> id < 3 ? List.of(Role.CONTROLLER, Role.PROJECTOR, Role.VIEW, Role.GATEWAY) : List.of(Role.SHARD));
+        ScriptedSession session = openSession(0);
+        session.execute(CREATE_TABLE);
+        int deadNodeId = session.queryInt(SELECT_LEADER);
+        String insert = "INSERT INTO items VALUES (" + session.findKeyOfShard(0) + ", 1)";
+        simulation.node(deadNodeId).crash();
+        runForSeconds(2);
+        assertThat(session.query(insert)).isEqualTo("ERROR 57P03");
+
+        for (int attempt = 0; attempt < 20; attempt++) {
+            long startNanos = simulation.nowNanos();
+            assertThat(session.query(insert)).isEqualTo("ERROR 57P03");
+            assertThat(Duration.ofNanos(simulation.nowNanos() - startNanos)).isLessThan(Duration.ofMillis(150));
+            runForSeconds(1);
+        }
+
+        cluster.startNodesAndWait();
+        session.execute(insert);
+    }
+
+    @Test
     void laggingViewAdvancesWithoutADeadShard() {
         startCluster(
                 5,
