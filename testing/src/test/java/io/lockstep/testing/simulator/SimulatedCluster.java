@@ -338,8 +338,11 @@ public final class SimulatedCluster {
     public List<String> executeWithRetries(String sql) {
         List<Response> responses = new ArrayList<>();
         waitUntil(RECOVERY_TIMEOUT, () -> {
-            responses.add(
-                    executeAndWait(simulation.drawElement(nodeIds), "SET lockstep.read_consistency = 'latest'", sql));
+            List<Integer> runningIds = nodeIds.stream()
+                    .filter(nodeId -> simulation.node(nodeId).isRunning())
+                    .toList();
+            responses.add(executeAndWait(
+                    simulation.drawElement(runningIds), "SET lockstep.read_consistency = 'latest'", sql));
             return responses.getLast().isSuccess() ? "" : "liveness: " + responses.getLast() + " for " + sql;
         });
         return responses.getLast().results().getLast();
