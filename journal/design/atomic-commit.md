@@ -48,7 +48,21 @@ prepare. At 75,000 two-shard transactions/s that is 150 kB/s beside today's 27, 
 - **The home draws the id.** With an id chosen by the gateway, a delayed duplicate of the registration could revive a transaction that a participant had been told was aborted.
 - **A read runs before it asks the home.** Asking first and reading afterwards can show a later transaction on another table of the same key without the earlier one.
 
+## The gateway
+
+Once any set of values could commit together, the reasons to commit early were gone, and so were the rules that chose what had to commit first: the tracking of moved data, the parts of
+a script, and the replay of the remaining values after DDL. `per_key` remains only for a large statement that is its whole transaction.
+
+- **Large transactions group their values.** One shard transaction for each value costs about 640 bytes on the gateway and a lease on the leader. Beyond 256 values, those of one shard
+  and one request share a transaction.
+- **A transaction that is sent whole may run twice.** The client has seen nothing, so three or more values are locked concurrently, with a timeout of 20 ms, and only after a timeout in order.
+- **A child finds its uncommitted parent by asking the parent's transaction.** Both commit together, so no cut needs to cover the parent first.
+- **A cost:** small `per_key` writes of several values held no lock while they waited, and now can deadlock as in PostgreSQL.
+
 ## What the checker found
 
 A reference check took a short cut when the parent happened to be on the child's own shard: it read the row without a lock or a request, and so missed a parent that a committed
 prepare had inserted. 39 of the first 40 seeds failed. The same path could have accepted a parent that a prepare from before the foreign key deletes.
+
+A rollback to a savepoint travels with its shard transaction's next request. A value that another one's request committed never sent one, so its undone writes committed. The transfers have no
+savepoints and missed that; `TransactionWorkload` found it in 3 of 30 seeds.

@@ -9,10 +9,10 @@ import java.util.random.RandomGenerator;
  * statements cross every batch boundary. Only the two buffer sizes may change an outcome, and only under
  * {@code per_key}.
  *
- * @param blockBufferRows the rows that a write buffers before it sends them to the shards; under {@code per_key}, the
- *     size from which a statement in a transaction block is a bulk write
- * @param autocommitBufferRows the size from which a {@code per_key} statement outside a block is a bulk write; it is
- *     lower because no {@code ROLLBACK} can follow
+ * @param blockBufferRows the rows that a write buffers before it sends them to the shards, and the size from
+ *     which the load of a new or truncated table is a bulk write
+ * @param autocommitBufferRows the size from which a {@code per_key} statement is a bulk write, and the number of shard key
+ *     values after which a transaction groups them by shard
  * @param bulkBatchBytes the rows of one shard that a bulk write commits together
  * @param copySliceRows the rows that {@code COPY} decodes before it yields its event loop
  * @param scanPageBytes the stored bytes that one page of a table scan covers at most

@@ -224,7 +224,7 @@ final class SideEffectFunctions {
     private static LoopFuture<Void> publishSequence(Session session, Sequence sequence) {
         session.schema().checkNotRenamed(sequence.id());
         return session.schema().isUnpublished(sequence.id())
-                ? session.schema().getChanges().publishEarly()
+                ? session.schema().getChanges().publishProvisionally()
                 : LoopFuture.DONE;
     }
 

@@ -29,7 +29,7 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
     private final List<StatementResult> partResults = new ArrayList<>();
     private @Nullable LockWaitReporter waitReporter;
 
-    private BatchTransaction(Session session, ShardPlan plan, byte[] parameters, BatchRows rows) {
+    private BatchTransaction(Session session, ShardPlan plan, byte[] parameters, BatchRows rows, int[] parentTableIds) {
         List<byte[]> shardKeys = rows.listShardKeys();
         this.session = session;
         this.plan = plan;
@@ -37,13 +37,21 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
         this.rows = rows;
         this.transaction = session.lane().shards().begin(shardKeys, this::onLockWait);
         this.sharedLocks = session.coordinator().rows().listLocks(shardKeys);
-        this.options = session.transaction().createStatementOptions().withSharedLocks(sharedLocks);
+        this.options = session.transaction()
+                .createStatementOptions()
+                .withSharedLocks(sharedLocks)
+                .withParentParts(session.coordinator().rows().listPartsInserting(parentTableIds));
     }
 
     /** Runs a write once per row, atomically, with one statement result per part. Several batches may be in flight. */
     public static void commitBatch(
-            Session session, ShardPlan plan, byte[] parameters, BatchRows rows, Consumer<ShardResult> callback) {
-        new BatchTransaction(session, plan, parameters, rows).commit(callback);
+            Session session,
+            ShardPlan plan,
+            byte[] parameters,
+            BatchRows rows,
+            int[] parentTableIds,
+            Consumer<ShardResult> callback) {
+        new BatchTransaction(session, plan, parameters, rows, parentTableIds).commit(callback);
     }
 
     @Override

@@ -53,6 +53,11 @@ final class LockWaitReporter implements Cancellable {
             return true;
         }
 
+        /** Ends the wait of a victim without an error. Returns false if that is not possible. */
+        default boolean tryRestart() {
+            return false;
+        }
+
         /** Returns the timestamp by which the victim is selected: the latest one of a cycle. */
         default long getStartTimestamp(long waitStartTimestamp) {
             return waitStartTimestamp;
@@ -163,7 +168,9 @@ final class LockWaitReporter implements Cancellable {
             previousSequence = status.sequence();
             if (status.isDeadlockVictim() && !isCancelled) {
                 cancel();
-                session.cancellation().cancel(DEADLOCK);
+                if (!wait.tryRestart()) {
+                    session.cancellation().cancel(DEADLOCK);
+                }
             }
         }
     }

@@ -3,8 +3,6 @@ package io.lockstep.gateway.session;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.async.Futures;
-import io.lockstep.gateway.transaction.PartialCommits;
-import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -13,9 +11,6 @@ import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableLock;
-import io.lockstep.sql.catalog.UndoRecord;
-import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,14 +26,6 @@ public final class ProvisionalChanges {
     private boolean hasPublished;
     /** Whether a change may be in effect although it, or the check of its new constraints, has not succeeded. */
     private boolean isInDoubt;
-    /** Whether the transaction has written rows that the restored schema might not allow. */
-    private boolean hasDependentWrites;
-    /** Whether a new constraint may hold only with the transaction's uncommitted rows. */
-    private boolean usesOwnWrites;
-    /** Whether the transaction has, since its first change, written a table whose rows a rollback keeps. */
-    private boolean hasLastingWrites;
-
-    private RowMoves moves = new RowMoves();
 
     ProvisionalChanges(Session session, TableLocks tableLocks) {
         this.session = session;
@@ -57,22 +44,17 @@ public final class ProvisionalChanges {
      * Like {@link SchemaPublisher#publish}, but the change lasts only if the transaction commits.
      *
      * @param verification runs once the change is in effect; if it fails, the transaction cannot commit
-     * @param remainingCommit if present, the earlier changes become permanent with this one's publication, and it commits the rest
      */
     LoopFuture<Void> publish(
             CatalogChange change,
             @Nullable Catalog base,
             ChangePreconditions preconditions,
-            Supplier<LoopFuture<Void>> verification,
-            @Nullable Supplier<LoopFuture<Void>> remainingCommit) {
+            Supplier<LoopFuture<Void>> verification) {
         checkInEffect(session.lane().cluster().metadata().catalog());
-        lock = tableLocks.createLock(List.of());
+        lock = tableLocks.createLock();
         isInDoubt = true;
         return SchemaPublisher.publish(
-                        session,
-                        new CatalogChange.Provisional(lock, !hasPublished, change, remainingCommit != null),
-                        base,
-                        preconditions)
+                        session, new CatalogChange.Provisional(lock, !hasPublished, change), base, preconditions)
                 .whenComplete((_, failure) -> {
                     hasPublished |= failure == null;
                     if (failure != null && !Futures.hasSqlState(failure, SqlState.TRANSACTION_RESOLUTION_UNKNOWN)) {
@@ -80,22 +62,8 @@ public final class ProvisionalChanges {
                         lock = hasPublished ? lock : null;
                     }
                 })
-                .thenCompose(_ -> remainingCommit == null
-                        ? verifyChange(verification)
-                        : continueCommit(() -> verifyChange(verification).thenCompose(_ -> remainingCommit.get())));
-    }
-
-    private LoopFuture<Void> verifyChange(Supplier<LoopFuture<Void>> verification) {
-        return verification.get().thenRun(() -> isInDoubt = false);
-    }
-
-    /** A part of the transaction has committed, so even a cancellation that has already arrived is too late. */
-    private LoopFuture<Void> continueCommit(Supplier<LoopFuture<Void>> steps) {
-        session.coordinator().recordEarlySchemaCommit();
-        session.cancellation().reset();
-        return session.cancellation()
-                .runUninterruptibly(
-                        () -> PartialCommits.runAfter("the schema changes that the writes have used", steps));
+                .thenCompose(_ -> verification.get())
+                .thenRun(() -> isInDoubt = false);
     }
 
     /** Throws if the changes have failed, or if the controller has reverted them in {@code catalog}. */
@@ -105,78 +73,12 @@ public final class ProvisionalChanges {
         }
     }
 
-    /** Records a write under the published {@code catalog}, which has passed {@link #checkInEffect}. */
-    public void recordWrite(Catalog catalog, WriteFootprint write) {
-        TableLock held = findLock(catalog);
-        Table table = catalog.findTable(write.target().tableId());
-        if (held == null || table == null) {
-            return;
-        }
-        UndoRecord undo = requireNonNull(held.undo());
-        hasLastingWrites |= !undo.discardsRows(table);
-        moves.recordWrite(catalog, held, table, write, session.transaction().getClientReads());
-        hasDependentWrites |= undo.restoresConstraints(table)
-                && (write.insertsRows() || write.deletesRows() || !undo.discardsUpdate(table, write.assignedColumns()));
-        if (!hasDependentWrites && removesKeys(table, write)) {
-            Set<Integer> parentIds = undo.listRestoredParentIds(catalog);
-            hasDependentWrites = ShardPlan.listRelatedTables(catalog, table.id()).stream()
-                    .anyMatch(related -> parentIds.contains(related.id()) && !undo.discardsRows(related));
-        }
-    }
-
-    /** Returns whether the transaction's rows must not commit unless the changes do. */
-    boolean hasDependentWrites() {
-        return hasDependentWrites;
-    }
-
-    boolean hasLastingWrites() {
-        return hasLastingWrites;
-    }
-
-    /** Returns whether a rollback could discard the only copy of data that the transaction's writes have moved. */
-    boolean hasMovedData() {
-        return moves.hasMovedData();
-    }
-
-    boolean mayHaveMovedData() {
-        return moves.mayHaveMovedData();
-    }
-
-    boolean mayLastWriteMoveData() {
-        return moves.mayLastWriteMoveData();
-    }
-
-    void recordUseOfOwnWrites() {
-        usesOwnWrites = true;
-    }
-
-    /** Returns whether the changes would lose data, or leave a constraint violated, if they committed without the rows. */
-    boolean dependsOnRows() {
-        return usesOwnWrites || discardsData();
-    }
-
-    /** Returns whether the changes have dropped or truncated a table, or dropped a column. */
-    boolean discardsData() {
+    /** Returns whether the changes have created or truncated {@code tableId}. */
+    boolean discardsRowsOf(int tableId) {
         Catalog catalog = session.lane().cluster().metadata().catalog();
         TableLock held = findLock(catalog);
-        return held != null && requireNonNull(held.undo()).restoresData(catalog);
-    }
-
-    /** Returns whether the changes discard an original of {@code copies}. A helper table counts only if its own source may be gone too. */
-    boolean discardsOriginalOf(RowCopies copies) {
-        Catalog catalog = session.lane().cluster().metadata().catalog();
-        TableLock held = findLock(catalog);
-        return held != null
-                && copies.isOriginalDiscarded(null, catalog)
-                && session.transaction()
-                        .collectAllReads()
-                        .isOriginalDiscarded(requireNonNull(held.undo()).originals(), catalog);
-    }
-
-    boolean dropsRelations() {
-        Catalog catalog = session.lane().cluster().metadata().catalog();
-        TableLock held = findLock(catalog);
-        return held != null && requireNonNull(held.undo()).restoresRelations(catalog);
+        Table table = catalog.findTable(tableId);
+        return held != null && table != null && requireNonNull(held.undo()).discardsRows(table);
     }
 
     /** From then on {@code commitPoint} decides whether the changes last, and {@link #resolve} applies that decision. */
@@ -224,10 +126,6 @@ public final class ProvisionalChanges {
         return requireNonNull(lock).ownerId();
     }
 
-    private static boolean removesKeys(Table table, WriteFootprint write) {
-        return write.deletesRows() || write.assignedColumns().stream().anyMatch(table.primaryKey()::contains);
-    }
-
     private @Nullable TableLock findLock(Catalog catalog) {
         return lock == null ? null : catalog.findProvisionalLock(lock.ownerId());
     }
@@ -236,9 +134,5 @@ public final class ProvisionalChanges {
         lock = null;
         hasPublished = false;
         isInDoubt = false;
-        hasDependentWrites = false;
-        usesOwnWrites = false;
-        hasLastingWrites = false;
-        moves = new RowMoves();
     }
 }

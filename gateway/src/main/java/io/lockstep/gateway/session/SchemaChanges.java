@@ -36,7 +36,6 @@ public final class SchemaChanges {
     private final ProvisionalChanges provisionalChanges;
     private final List<Step> steps = new ArrayList<>();
     private int publishedCount;
-    private boolean followsRowChanges;
 
     SchemaChanges(Session session, ProvisionalChanges provisionalChanges) {
         this.provisionalChanges = provisionalChanges;
@@ -47,37 +46,6 @@ public final class SchemaChanges {
     void add(Catalog catalog, CatalogChange change, List<Validation> validations) {
         CatalogChange completed = addStorageForNewKeys(catalog, change);
         steps.add(new Step(completed, validations, catalog, catalog.apply(completed)));
-        followsRowChanges = !session.coordinator().rows().getLockedKeys().isEmpty();
-    }
-
-    /** Publishes the changes so far, ahead of COMMIT. Requires a flush of the transaction's writes. */
-    public LoopFuture<Void> publishEarly() {
-        if (!changesUsedTable()) {
-            return publishProvisionally();
-        }
-        if (!session.settings().isPerKey()) {
-            throw new SqlException(
-                            SqlState.ACTIVE_SQL_TRANSACTION,
-                            "cannot access a changed relation, because this transaction block has altered, indexed or referenced a table after using its rows")
-                    .withHint(
-                            "Move the schema changes before the first write, or SET lockstep.atomicity = 'per_key' to commit the earlier writes.");
-        }
-        if (provisionalChanges.mayHaveMovedData()) {
-            // These writes could commit only together with all changes, so they stay open and adopt the schema.
-            return publishProvisionally();
-        }
-        return SchemaPublisher.checkRows(listValidations(), true)
-                .thenCompose(_ -> session.coordinator().commitWritesEarly())
-                .thenCompose(_ -> publishProvisionally());
-    }
-
-    /**
-     * Returns whether the transaction's row changes must not commit before the unpublished changes are permanent. A migration
-     * tool's version row, which follows the DDL, must not outlive it if this node fails. But rows that precede the DDL
-     * may be the copy of what it drops.
-     */
-    boolean precedesRowChanges() {
-        return hasUnpublishedChanges() && !followsRowChanges;
     }
 
     /**
@@ -102,47 +70,39 @@ public final class SchemaChanges {
         return !listValidations().isEmpty();
     }
 
-    /** Returns whether the unpublished constraints may hold only with the transaction's uncommitted rows. */
-    boolean checksOwnWrites() {
-        return needsRowChecks() && changesUsedTable();
-    }
-
     /** Publishes the changes together with {@code userChanges}, as the whole transaction. */
     LoopFuture<Void> publishPermanently(List<CatalogChange> userChanges) {
         return publish(() -> SchemaPublisher.publish(
                 session, createBatch(userChanges), findPredictionBase(), createPreconditions()));
     }
 
-    LoopFuture<Void> publishProvisionally() {
-        return publishProvisionally(/* remainingCommit= */ null);
-    }
-
-    /** Checks the rows against new constraints twice: before the change, and once the shards enforce it, for those written in between. */
-    LoopFuture<Void> publishProvisionally(@Nullable Supplier<LoopFuture<Void>> remainingCommit) {
+    /**
+     * Requires a flush of the transaction's writes. It checks the rows against new constraints twice: before the change, and once the
+     * shards enforce it, for those written in between.
+     */
+    public LoopFuture<Void> publishProvisionally() {
         Catalog before = getBaseCatalog();
         Catalog after = getLocalCatalog();
         CatalogChange change = createBatch(List.of());
         boolean readsOwnWrites = changesUsedTable();
-        if (checksOwnWrites()) {
-            provisionalChanges.recordUseOfOwnWrites();
-        }
+
         Supplier<LoopFuture<Void>> rowCheck = () -> SchemaPublisher.checkRows(listValidations(), readsOwnWrites);
         Supplier<LoopFuture<Void>> verification =
                 () -> session.schema().adoptSchema(before, after).thenCompose(_ -> rowCheck.get());
-        List<Integer> lockedIds = listTablesToLock(remainingCommit != null);
+        List<Integer> lockedIds = listTablesToLock();
         return session.schema()
                 .tableLocks()
                 .lockWrites(lockedIds)
                 .thenCompose(_ -> rowCheck.get())
-                .thenCompose(_ -> publish(() -> provisionalChanges.publish(
-                        change, findPredictionBase(), createPreconditions(), verification, remainingCommit)));
+                .thenCompose(_ -> publish(() ->
+                        provisionalChanges.publish(change, findPredictionBase(), createPreconditions(), verification)));
     }
 
     /**
      * Returns the tables that others must not write even if they only gain constraints. A new foreign key would accept a parent that
-     * this transaction has deleted. After a partial commit, the second check of the rows must not fail.
+     * this transaction has deleted.
      */
-    private List<Integer> listTablesToLock(boolean commitsEarlierChanges) {
+    private List<Integer> listTablesToLock() {
         Catalog before = getBaseCatalog();
         IntSet usedIds = session.coordinator().rows().getUsedTableIds();
         Set<Integer> lockedIds = new TreeSet<>();
@@ -156,14 +116,11 @@ public final class SchemaChanges {
                     .map(ForeignKey::parentTableId)
                     .filter(id -> before.findTable(id) != null)
                     .toList();
-            if (commitsEarlierChanges) {
-                lockedIds.addAll(newParentIds);
-            }
+
             // A deletion can also have cascaded to the parent.
-            if (commitsEarlierChanges
-                    || newParentIds.stream()
-                            .anyMatch(id -> Arrays.stream(ShardPlan.listLockGroup(before, id))
-                                    .anyMatch(usedIds::contains))) {
+            if (newParentIds.stream()
+                    .anyMatch(id ->
+                            Arrays.stream(ShardPlan.listLockGroup(before, id)).anyMatch(usedIds::contains))) {
                 lockedIds.add(table.id());
             }
         }

@@ -12,13 +12,11 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
-import io.lockstep.sql.catalog.CatalogUndo;
 import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.TableLock;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The DDL of a session's current transaction, with its table locks, as one participant of the commit. */
@@ -30,7 +28,6 @@ public final class SchemaTransaction implements SchemaParticipant {
     private final UserChanges userChanges = new UserChanges();
     private @Nullable SchemaChanges changes;
     private ChangePreconditions commitPreconditions = ChangePreconditions.NONE;
-    private boolean commitsBeforeRows;
 
     SchemaTransaction(Session session) {
         this.session = session;
@@ -98,17 +95,10 @@ public final class SchemaTransaction implements SchemaParticipant {
         TransactionCoordinator coordinator = session.coordinator();
         if (UserChanges.isUserChange(change)) {
             userChanges.add(catalog, change);
-            coordinator.recordSchemaStatement();
+            coordinator.recordScriptStatement();
             return LoopFuture.DONE;
         }
         boolean isFirst = !provisionalChanges.isActive();
-        if (!coordinator.isInBlock() && !discardsData()) {
-            boolean discards = CatalogUndo.discardsData(catalog, catalog.apply(change));
-            if (!isFirst && discards && coordinator.commitsInParts()) {
-                // Otherwise, the later parts could not commit the earlier DDL without this one.
-                return coordinator.commitSchemaEarly().thenCompose(_ -> applyChange(catalog, change, validations));
-            }
-        }
         boolean isWholeTransaction = !isActive()
                 && !coordinator.rows().isActive()
                 && !session.transaction().mayContinue();
@@ -121,7 +111,7 @@ public final class SchemaTransaction implements SchemaParticipant {
                         ? pending.publishPermanently(List.of())
                         : coordinator.rows().flush().thenCompose(_ -> pending.publishProvisionally()))
                 .whenComplete((_, _) -> changes = null)
-                .thenRun(coordinator::recordSchemaStatement)
+                .thenRun(coordinator::recordScriptStatement)
                 // Without a change in doubt, the statement can be bound again.
                 .exceptionallyCompose(failure -> (isFirst && provisionalChanges.isActive()
                                 ? provisionalChanges.resolve().thenCompose(_ -> tableLocks.releaseAll())
@@ -140,49 +130,8 @@ public final class SchemaTransaction implements SchemaParticipant {
     }
 
     @Override
-    public boolean commitsBeforeRows() {
-        return commitsBeforeRows;
-    }
-
-    @Override
-    public boolean mustCommitWithRows() {
-        if (provisionalChanges.hasDependentWrites()) {
-            return true;
-        }
-        if (session.coordinator().isInBlock() || !provisionalChanges.hasLastingWrites()) {
-            return false;
-        }
-        // From a DROP or TRUNCATE on, an error must restore the old rows.
-        return !discardsData();
-    }
-
-    @Override
-    public boolean hasMovedData() {
-        // After a drop, a guess would refuse the early commit.
-        return provisionalChanges.hasMovedData() || (provisionalChanges.mayHaveMovedData() && !discardsData());
-    }
-
-    @Override
-    public boolean mayLastWriteMoveData() {
-        return provisionalChanges.mayLastWriteMoveData();
-    }
-
-    @Override
-    public boolean changesUsers() {
-        return !userChanges.isEmpty();
-    }
-
-    @Override
-    public boolean dropsRelations() {
-        return provisionalChanges.dropsRelations();
-    }
-
-    @Override
-    public boolean discardsData() {
-        return provisionalChanges.discardsData()
-                || (hasUnpublishedChanges()
-                        && CatalogUndo.discardsData(
-                                getChanges().getBaseCatalog(), getChanges().getLocalCatalog()));
+    public boolean hidesRowsOf(int tableId) {
+        return provisionalChanges.discardsRowsOf(tableId);
     }
 
     @Override
@@ -199,11 +148,7 @@ public final class SchemaTransaction implements SchemaParticipant {
         if (!provisionalChanges.isActive() && !rows.isActive() && pending.canPublishPermanently()) {
             return changesRelations ? pending.publishPermanently(userChanges.listChanges()) : publishUserChanges();
         }
-        boolean precedesRows = !provisionalChanges.isActive() && pending.precedesRowChanges();
-        return publishRemainingChanges(pending).thenCompose(_ -> {
-            commitsBeforeRows = rows.hasWrites() && !canCommitInShard() && shouldCommitBeforeRows(precedesRows);
-            return commitsBeforeRows ? pinUsedTables() : LoopFuture.DONE;
-        });
+        return publishRemainingChanges(pending);
     }
 
     private void checkCommit(Catalog catalog, boolean changesRelations) {
@@ -215,66 +160,8 @@ public final class SchemaTransaction implements SchemaParticipant {
                                 ? Privilege.NONE
                                 : Privilege.ADMIN));
         commitPreconditions.checkCatalog(catalog);
-        // Without a commit point, nothing else validates them before the rows commit.
+
         var _ = catalog.apply(new CatalogChange.Batch(userChanges.listChanges()));
-    }
-
-    @Override
-    public boolean commitsAroundRows() {
-        return hasUnpublishedChanges()
-                && session.coordinator().rows().hasWrites()
-                && !canCommitInShard()
-                && (provisionalChanges.hasDependentWrites() || provisionalChanges.mayHaveMovedData())
-                && !provisionalChanges.dependsOnRows()
-                && (discardsData() || getChanges().checksOwnWrites());
-    }
-
-    @Override
-    public LoopFuture<Void> commitAroundRows(Supplier<LoopFuture<Void>> remainingCommit) {
-        Catalog catalog = session.lane().cluster().metadata().catalog();
-        provisionalChanges.checkInEffect(catalog);
-        checkCommit(catalog, /* changesRelations= */ true);
-        commitsBeforeRows = false;
-        return pinUsedTables()
-                .thenCompose(_ -> session.coordinator().rows().prepare())
-                .thenCompose(_ -> getChanges().publishProvisionally(remainingCommit));
-    }
-
-    /**
-     * Chooses the part that a node failure may leave alone. The changes may hold the copies of what the rows remove, and the rows
-     * those of what the changes discard. A move through the client is only a guess, which must not divide a refill.
-     */
-    private boolean shouldCommitBeforeRows(boolean precedesRows) {
-        Transaction transaction = session.transaction();
-        boolean discardsOriginal = provisionalChanges.discardsOriginalOf(transaction.getAllCopies());
-        if (provisionalChanges.hasDependentWrites() || provisionalChanges.hasMovedData()) {
-            if (discardsOriginal) {
-                refuseUnsafeCommit();
-            }
-            return provisionalChanges.hasDependentWrites() || !discardsOriginal;
-        }
-        return !discardsOriginal
-                && !provisionalChanges.discardsOriginalOf(
-                        transaction.getClientReads().getOriginals())
-                && (precedesRows || !provisionalChanges.dependsOnRows());
-    }
-
-    /** Refuses a commit in parts that a node failure could leave with neither a copy nor its original, whichever part goes first. */
-    private void refuseUnsafeCommit() {
-        // After an early commit, the rollback itself could discard a part of the committed rows.
-        if (!session.coordinator().hasCommittedRows()
-                && session.coordinator().rows().getLockedKeys().size() > 1) {
-            throw new SqlException(
-                            SqlState.ACTIVE_SQL_TRANSACTION,
-                            "the writes of several shard key values depend on a schema change, which also drops or truncates data that they have copied")
-                    .withHint("Run COMMIT before the DROP or TRUNCATE of that data.");
-        }
-    }
-
-    @Override
-    public boolean canCommitInShard() {
-        return session.coordinator().rows().getLockedKeys().size() == 1
-                || session.coordinator().rows().commitsAtomically();
     }
 
     @Override
@@ -285,14 +172,12 @@ public final class SchemaTransaction implements SchemaParticipant {
 
     @Override
     public LoopFuture<Void> commit() {
-        return commitsBeforeRows || !userChanges.isEmpty()
-                ? setCommitPoint(null)
-                : provisionalChanges.confirm(commitPreconditions);
+        return !userChanges.isEmpty() ? setCommitPoint(null) : provisionalChanges.confirm(commitPreconditions);
     }
 
     @Override
     public LoopFuture<Void> finishCommit() {
-        boolean changesUsers = changesUsers();
+        boolean changesUsers = !userChanges.isEmpty();
         changes = null;
         userChanges.clear();
         LoopFuture<Void> confirmation = provisionalChanges.isActive()
@@ -364,27 +249,13 @@ public final class SchemaTransaction implements SchemaParticipant {
         return provisionalChanges.isActive()
                 ? LoopFuture.DONE
                 : provisionalChanges.publish(
-                        new CatalogChange.Batch(List.of()),
-                        null,
-                        commitPreconditions,
-                        () -> LoopFuture.DONE,
-                        /* remainingCommit= */ null);
+                        new CatalogChange.Batch(List.of()), null, commitPreconditions, () -> LoopFuture.DONE);
     }
 
     private LoopFuture<Void> publishUserChanges() {
         CatalogChange change = new CatalogChange.Batch(userChanges.listChanges());
         return SchemaPublisher.retryConflicts(
                 session, () -> SchemaPublisher.publish(session, change, commitPreconditions));
-    }
-
-    /** From then on, only DDL that the shards already know of can invalidate the transaction's plans. */
-    private LoopFuture<Void> pinUsedTables() {
-        Catalog catalog = session.lane().cluster().metadata().catalog();
-        CatalogChange pin =
-                tableLocks.createPlanLock(session.coordinator().rows().getUsedTableIds(), catalog);
-        return SchemaPublisher.retryConflicts(
-                        session, () -> SchemaPublisher.publish(session, pin, ChangePreconditions.NONE))
-                .thenCompose(_ -> adoptSchema(catalog, catalog));
     }
 
     private LoopFuture<Void> setCommitPoint(@Nullable Integer shardId) {

@@ -14,10 +14,8 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.ChangePreconditions;
-import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.plan.WritePlan;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -98,26 +96,13 @@ public final class TableLocks {
         }
     }
 
-    /** Returns the lock that keeps other sessions from invalidating the plans on {@code tableIds}. */
-    CatalogChange createPlanLock(IntSet tableIds, Catalog catalog) {
-        List<Integer> pinnedIds = tableIds.intStream()
-                .mapToObj(id -> TableReplacements.listRelatedTables(catalog, id))
-                .flatMap(List::stream)
-                .map(Table::id)
-                .distinct()
-                .toList();
-        needsRelease = true;
-        return new CatalogChange.LockTables(createLock(pinnedIds));
-    }
-
     /** Makes the writes of other sessions to {@code tableIds} wait, once a shard enforces a later change of those tables. */
     LoopFuture<Void> lockWrites(List<Integer> tableIds) {
         if (tableIds.isEmpty()) {
             return LoopFuture.DONE;
         }
         needsRelease = true;
-        CatalogChange change =
-                new CatalogChange.LockTables(createLock(List.of()).withTableIds(tableIds));
+        CatalogChange change = new CatalogChange.LockTables(createLock().withTableIds(tableIds));
         return SchemaPublisher.retryConflicts(
                 session, () -> SchemaPublisher.publish(session, change, ChangePreconditions.NONE));
     }
@@ -126,14 +111,14 @@ public final class TableLocks {
         return Stream.ofNullable(ownerId).map(LockId.Tables::new);
     }
 
-    TableLock createLock(List<Integer> pinnedIds) {
+    TableLock createLock() {
         Lane lane = session.lane();
         if (ownerId == null) {
             ownerId = new UUID(
                     lane.loop().random().nextLong(), lane.loop().random().nextLong());
         }
         return TableLock.createPin(
-                ownerId, lane.runtime().nodeId(), lane.cluster().incarnation(), pinnedIds);
+                ownerId, lane.runtime().nodeId(), lane.cluster().incarnation(), List.of());
     }
 
     /** Releases the locks once a cut covers the session's rows: a backup takes a cut without locks for complete. Never fails. */

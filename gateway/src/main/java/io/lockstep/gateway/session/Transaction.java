@@ -21,7 +21,6 @@ import io.lockstep.storage.ByteKey;
 import java.time.ZoneOffset;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The session's side of its current transaction: the isolation level, the catalog that statements see, and the session
@@ -32,21 +31,14 @@ public final class Transaction implements TransactionContext {
             SqlState.IN_FAILED_SQL_TRANSACTION,
             "current transaction is aborted, commands ignored until end of transaction block");
 
+    private static final long MIN_TRANSACTION_LIMIT_BYTES = 64 << 20;
+
     private final Session session;
     private final TransactionIsolation isolation;
     private final SavepointMemory savepointMemory;
-    private final ClientReads clientReads = new ClientReads();
-    private final RowCopies copies = new RowCopies();
-
-    /** Unlike {@link #copies}, includes those within one row, whose original a dropped column discards separately. */
-    private final RowCopies allCopies = new RowCopies();
-
-    /** Unlike {@link #allCopies}, includes the client's reads and those of writes that have committed early. */
-    private final RowCopies allReads = new RowCopies();
 
     private Consumer<Boolean> finishListener = _ -> {};
     private boolean isContinuedByQuery;
-    private boolean mayLastWriteRemoveOriginals;
 
     Transaction(Session session) {
         this.session = session;
@@ -75,6 +67,13 @@ public final class Transaction implements TransactionContext {
                 || session.connection().isInPipeline();
     }
 
+    /** Returns whether the running statement is the only one of this transaction that accesses rows or the schema. */
+    public boolean isSingleStatement() {
+        return !mayContinue()
+                && session.coordinator().rows().getLockedKeys().isEmpty()
+                && !session.schema().isActive();
+    }
+
     public boolean hasAccessedRows() {
         return isolation.hasReadWithoutLock()
                 || session.coordinator().rows().isActive()
@@ -100,59 +99,22 @@ public final class Transaction implements TransactionContext {
     /**
      * Calls {@link RowParticipant#enqueue}, if the isolation level and the atomicity allow a lock on {@code shardKey}.
      */
-    public void enqueue(ByteKey shardKey, @Nullable ShardCall call) {
-        session.coordinator().detachRowsBefore(shardKey);
-        RowParticipant rows = session.coordinator().rows();
-        if (rows.isAdditionalKey(shardKey)) {
+    public void enqueue(ByteKey shardKey, ShardCall call) {
+        checkLockAllowed(shardKey);
+        session.coordinator().rows().enqueue(shardKey, call);
+    }
+
+    /** Calls {@link RowParticipant#addKey}, under the conditions of {@link #enqueue}. */
+    public ByteKey addKey(ByteKey shardKey) {
+        checkLockAllowed(shardKey);
+        return session.coordinator().rows().addKey(shardKey);
+    }
+
+    private void checkLockAllowed(ByteKey shardKey) {
+        if (session.coordinator().rows().isAdditionalKey(shardKey)) {
             isolation.checkSecondKey();
         }
         isolation.checkLockAllowed();
-        rows.enqueue(shardKey, call);
-    }
-
-    /** Records that a statement of a block returns {@code read} to the client. */
-    public void recordClientRead(ReadFootprint read) {
-        clientReads.recordRead(read);
-    }
-
-    ClientReads getClientReads() {
-        return clientReads;
-    }
-
-    /** Must precede each execution of {@code write}. */
-    public void recordWrite(WriteFootprint write) {
-        mayLastWriteRemoveOriginals = copies.isOriginalPossiblyRemoved(write, write.assignedColumns());
-        // A copy within one row shares its shard key value, and so its commit, with the removal of the original.
-        if (!write.copiesWithinRow()) {
-            copies.addWrite(write, _ -> false);
-        }
-        if (!write.deletesRows()) {
-            copies.addOriginalsOf(clientReads.getOriginals());
-        }
-        if (!session.schema().provisionalChanges().isActive()) {
-            clientReads.recordLastingWrite(write, write.assignedColumns());
-        }
-        if (!session.coordinator().rows().hasWrites()) {
-            // The earlier copies have committed.
-            allReads.addOriginalsOf(allCopies);
-            allCopies.clear();
-        }
-        allCopies.addWrite(write, _ -> true);
-    }
-
-    RowCopies collectAllReads() {
-        allReads.addOriginalsOf(allCopies);
-        allReads.addOriginalsOf(clientReads.getOriginals());
-        return allReads;
-    }
-
-    RowCopies getAllCopies() {
-        return allCopies;
-    }
-
-    /** Returns whether the last write may delete or overwrite what the earlier ones have copied. */
-    public boolean mayLastWriteRemoveOriginals() {
-        return mayLastWriteRemoveOriginals;
     }
 
     /** Returns the form of {@code error} that tells the client what became of this transaction. */
@@ -161,7 +123,7 @@ public final class Transaction implements TransactionContext {
             // A failover or a pause can cost a transaction its cut. Frameworks retry 40001, but not 72000.
             return new SqlError(SqlState.SERIALIZATION_FAILURE, error.message()).withHint("Retry the transaction.");
         }
-        return session.coordinator().describeEarlyCommits(error);
+        return session.coordinator().describeCommittedRows(error);
     }
 
     public void createSavepoint(String name, Runnable closeLaterPortals) {
@@ -199,8 +161,16 @@ public final class Transaction implements TransactionContext {
     }
 
     @Override
-    public boolean isPerKey() {
-        return session.settings().isPerKey();
+    public int getMaxUngroupedKeyCount() {
+        return session.lane().resources().tuning().autocommitBufferRows();
+    }
+
+    /** Every replica holds its prepared changes in memory, and on three nodes that is all of them. This is a tenth of the heap. */
+    @Override
+    public long getMaxTransactionBytes() {
+        return Math.max(
+                MIN_TRANSACTION_LIMIT_BYTES,
+                session.lane().resources().memory().sessions().getCapacityBytes() * 3 / 5);
     }
 
     @Override
@@ -211,11 +181,6 @@ public final class Transaction implements TransactionContext {
     @Override
     public LoopFuture<Void> awaitCausalDependencies(int shardId) {
         return session.token().awaitCausalDependencies(shardId);
-    }
-
-    @Override
-    public LoopFuture<Void> awaitVisibility() {
-        return session.token().awaitVisibility();
     }
 
     @Override
@@ -238,16 +203,21 @@ public final class Transaction implements TransactionContext {
             public boolean isAbortable() {
                 return rows.canBeDeadlockVictim();
             }
+
+            @Override
+            public boolean tryRestart() {
+                return rows.tryRestartCommit();
+            }
         });
     }
 
     @Override
-    public void reserveResultMemory(long byteCount) {
-        session.connection().memory().reserve(byteCount, "the results of several shard key values");
+    public void reserveMemory(long byteCount, String purpose) {
+        session.connection().memory().reserve(byteCount, purpose);
     }
 
     @Override
-    public void releaseResultMemory(long byteCount) {
+    public void releaseMemory(long byteCount) {
         session.connection().memory().release(byteCount);
     }
 
@@ -271,10 +241,7 @@ public final class Transaction implements TransactionContext {
         finishListener.accept(isCommitted);
         session.parameters().finishTransaction(isCommitted);
         isolation.reset();
-        clientReads.clear();
-        allReads.clear();
-        copies.clear();
-        allCopies.clear();
+
         isContinuedByQuery = false;
         LoopFuture<Void> release = session.schema().finishTransaction();
         return release.isDone()

@@ -90,13 +90,15 @@ public final class TransactionIsolation {
                 : level;
     }
 
-    public boolean changesModes(TransactionModes modes) {
+    private boolean changesModes(TransactionModes modes) {
         return (modes.isolation() != null && modes.isolation() != getLevel())
                 || (modes.isReadOnly() != null && modes.isReadOnly() != isReadOnly());
     }
 
     public void setModes(TransactionModes modes) {
-        if (changesModes(modes) && transaction.hasAccessedRows()) {
+        // DDL that a script has published before its BEGIN does not depend on the modes.
+        if (changesModes(modes)
+                && (hasReadWithoutLock || hasLock() || session.schema().hasUnpublishedChanges())) {
             throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION, "transaction modes must be set before any query");
         }
         level = modes.isolation() == null ? getLevel() : modes.isolation();
@@ -129,6 +131,10 @@ public final class TransactionIsolation {
         // The rows that were read under the lock are the same at the cut, since the lock lasts until the commit.
         hasImplicitCut |= needsImplicitCut() || (isRepeatableWriter() && hasLock());
         hasReadWithoutLock = true;
+    }
+
+    public boolean allowsSeveralKeys() {
+        return getLevel() == Isolation.READ_COMMITTED && !session.settings().isSingleKey();
     }
 
     /** Throws unless this transaction may write under more than one shard key value. */

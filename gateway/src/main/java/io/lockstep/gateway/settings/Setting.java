@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The configuration parameters that a session stores. Each normalizer returns null for an invalid value. */
 public enum Setting {
-    ATOMICITY("lockstep.atomicity", "single_key", SettingValues.oneOf("transaction", "single_key", "per_key")),
+    ATOMICITY("lockstep.atomicity", "transaction", SettingValues.oneOf("transaction", "single_key", "per_key")),
     READ_CONSISTENCY("lockstep.read_consistency", "session", SettingValues.oneOf("session", "latest")),
     WAIT_TIMEOUT("lockstep.wait_timeout", "5s", SettingValues::normalizeDuration),
     STATEMENT_TIMEOUT("statement_timeout", "0", SettingValues::normalizeDuration),

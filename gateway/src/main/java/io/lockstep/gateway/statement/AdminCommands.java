@@ -34,8 +34,8 @@ final class AdminCommands {
         ddl.notices().forEach(session::sendNotice);
         CatalogChange change = ddl.change();
         if (change == null) {
-            // A script must have the same parts when it runs again.
-            session.coordinator().recordSchemaStatement();
+            // A script must read the same from views when it runs again.
+            session.coordinator().recordScriptStatement();
             return LoopFuture.DONE;
         }
         if (change instanceof CatalogChange.DropUser(String name) && name.equals(session.user())) {
@@ -116,7 +116,7 @@ final class AdminCommands {
             return LoopFuture.DONE; // COMMIT builds it.
         }
         return session.changeSchema(() -> session.lane().controller().rebuild(viewId))
-                .thenRun(session.coordinator()::recordSchemaStatement);
+                .thenRun(session.coordinator()::recordScriptStatement);
     }
 
     static LoopFuture<Void> defineUser(Session session, Catalog catalog, Command.DefineUser user) {

@@ -7,7 +7,6 @@ import com.google.common.primitives.Ints;
 import io.lockstep.gateway.query.PageRead;
 import io.lockstep.gateway.query.PreparedQuery;
 import io.lockstep.gateway.query.SystemViews;
-import io.lockstep.gateway.session.ReadFootprint;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.write.PreparedWrite;
 import io.lockstep.pgwire.BackendMessages;
@@ -53,7 +52,7 @@ final class CompiledStatement {
     private final @Nullable PreparedQuery query;
     private final @Nullable PageRead pageRead;
     private @Nullable PreparedWrite write;
-    private @Nullable ReadFootprint resultFootprint;
+
     private @Nullable FormatCodes describedFormats;
     private byte[] rowDescription = {};
 
@@ -80,9 +79,6 @@ final class CompiledStatement {
         if (WorkMeter.getCurrent().isInComputation() && findWrite(bound.command()) != null) {
             // The first use would be on the loop.
             var _ = getWrite();
-        }
-        if (WorkMeter.getCurrent().isInComputation() && accessesRows()) {
-            var _ = getResultFootprint();
         }
     }
 
@@ -144,18 +140,6 @@ final class CompiledStatement {
                     });
         }
         return write;
-    }
-
-    /** Returns the stored data that the result may show. Requires {@link #accessesRows}. */
-    ReadFootprint getResultFootprint() {
-        if (resultFootprint == null) {
-            WritePlan writePlan = findWritePlan();
-            resultFootprint = writePlan == null
-                    ? ReadFootprint.create(
-                            catalog, requireNonNull(findQuery(command())).plan())
-                    : ReadFootprint.createForReturning(catalog, writePlan);
-        }
-        return resultFootprint;
     }
 
     /** Returns the notices of this DDL statement under {@code other}, which name what it skips, or null if it fails there. */
@@ -239,11 +223,6 @@ final class CompiledStatement {
                         .anyMatch(scan -> scan instanceof Plan.TableScan(Table table, var _)
                                 && Arrays.stream(ShardPlan.listLockGroup(catalog, table.id()))
                                         .anyMatch(tableIds::contains));
-    }
-
-    /** Requires {@link #accessesRows}. */
-    boolean readsViews() {
-        return listSourceScans().stream().anyMatch(Plan.ViewScan.class::isInstance);
     }
 
     @Nullable

@@ -43,7 +43,7 @@ final class Cursors {
                 .evaluateShardKey(ExpressionCompiler.compile(lock.shardKey()))
                 .thenCompose(key -> {
                     if (!key.equals(NULL_KEY)) {
-                        session.transaction().enqueue(key, null);
+                        var _ = session.transaction().addKey(key);
                     }
                     return statement
                             .getQuery()

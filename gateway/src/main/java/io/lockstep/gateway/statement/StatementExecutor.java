@@ -1,6 +1,5 @@
 package io.lockstep.gateway.statement;
 
-import com.google.common.base.Ascii;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.query.Explainer;
@@ -12,7 +11,6 @@ import io.lockstep.gateway.session.SchemaPublisher;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.session.Transaction;
-import io.lockstep.gateway.transaction.TransactionCoordinator;
 import io.lockstep.gateway.transaction.WriteOutcome;
 import io.lockstep.gateway.write.CopyIn;
 import io.lockstep.pgwire.BackendMessages;
@@ -228,27 +226,19 @@ public final class StatementExecutor {
                 statement.requiredPrivilege(),
                 statement.bound().requiredGrants(),
                 statement.bound().tag());
-        if (session.coordinator().hasOnlyDdlBeforeBlock()) {
-            if (needsDdlBeforeBlockCommitted(statement.command())) {
-                return session.coordinator().commitDdlBeforeBlock().thenCompose(_ -> bindToCatalog(portal, rowLimit));
-            }
-            if (!mayOnlyChangeSettings(statement)) {
-                session.coordinator().recordBlockStatement();
-            }
-        }
-        if ((session.schema().isActive() || session.coordinator().hasRowsBeforeDdl())
+        if (statement.command() instanceof Command.Subscribe
+                && session.schema().isActive()
                 && !session.coordinator().isInBlock()) {
-            LoopFuture<Void> earlyCommit = commitEarlierPartOfScript(statement);
-            if (earlyCommit != null) {
-                return earlyCommit.thenCompose(_ -> bindToCatalog(portal, rowLimit));
-            }
-            // A script expects its earlier parts in views, but the stored rows of a view lack uncommitted writes.
-            if (session.coordinator().hasRowsBeforeDdl()
-                    && statement.readsViewOf(session.coordinator().rows().getUsedTableIds())) {
-                return portal.statement()
-                        .compileWithExpandedViews(session, transaction.getCatalog())
-                        .thenCompose(expanded -> runWithRetry(expanded, portal, rowLimit));
-            }
+            // A feed does not end, so it is the end of its script.
+            return replies.writeAfter(session.coordinator().commit(), false)
+                    .thenCompose(_ -> bindToCatalog(portal, rowLimit));
+        }
+        // The stored rows of a view lack uncommitted writes.
+        if (session.coordinator().hasScriptWrites()
+                && statement.readsViewOf(session.coordinator().rows().getUsedTableIds())) {
+            return portal.statement()
+                    .compileWithExpandedViews(session, transaction.getCatalog())
+                    .thenCompose(expanded -> runWithRetry(expanded, portal, rowLimit));
         }
         if (!session.schema().hasUnpublishedChanges() || !statement.accessesRows()) {
             return runWithRetry(statement, portal, rowLimit);
@@ -262,64 +252,12 @@ public final class StatementExecutor {
                         .recompile(session, published)
                         .thenCompose(rebound -> runWithRetry(rebound, portal, rowLimit))
                 : flushWrites()
-                        .thenCompose(_ -> changes.publishEarly())
+                        .thenCompose(_ -> changes.publishProvisionally())
                         .thenCompose(_ -> bindToCatalog(portal, rowLimit));
     }
 
-    /** Commits what {@code statement} cannot share a transaction with, after DDL outside a block. Returns null if there is nothing. */
-    private @Nullable LoopFuture<Void> commitEarlierPartOfScript(CompiledStatement statement) {
-        TransactionCoordinator coordinator = session.coordinator();
-        Command command = statement.command();
-        if (session.schema().isActive()
-                && (command instanceof Command.Subscribe
-                        || command instanceof Command.AlterSystem
-                        || (command instanceof SessionCommand.Begin
-                                && !session.schema().discardsData()
-                                && (coordinator.rows().isActive()
-                                        || coordinator.hasCommittedRows()
-                                        || needsDdlBeforeBlockCommitted(command))))) {
-            return flushWrites().thenCompose(_ -> coordinator.commitSchemaEarly());
-        }
-        // Views and the foreign keys of other shard key values see only committed rows.
-        boolean needsCommittedRows = command instanceof SessionCommand.Begin
-                ? coordinator.rows().isDetachable()
-                : coordinator.hasRowsBeforeDdl()
-                        && !coordinator.hasUncommittableMove()
-                        && statement.accessesRows()
-                        && ((statement.readsViews() && coordinator.hasUsedSeveralKeys())
-                                || (session.settings().isPerKey() && statement.findWritePlan() != null));
-        return needsCommittedRows ? flushWrites().thenCompose(_ -> coordinator.commitWritesEarly()) : null;
-    }
-
-    /** Uncommitted DDL would refuse a change of the block's modes, and some of its bulk writes. */
-    private boolean needsDdlBeforeBlockCommitted(Command command) {
-        return switch (command) {
-            case SessionCommand.Commit _, SessionCommand.Rollback _ -> false;
-            case SessionCommand.Begin begin when transaction.isolation().changesModes(begin.modes()) -> true;
-            case SessionCommand.SetTransaction set
-            when !set.isSessionDefault() && transaction.isolation().changesModes(set.modes()) -> true;
-            case SessionCommand.SetSetting set
-            when Ascii.equalsIgnoreCase(set.name(), "transaction_isolation")
-                    || Ascii.equalsIgnoreCase(set.name(), "transaction_read_only") -> true;
-            default -> session.settings().isPerKey();
-        };
-    }
-
-    private static boolean mayOnlyChangeSettings(CompiledStatement statement) {
-        return switch (statement.command()) {
-            case SessionCommand.SetSetting _,
-                    SessionCommand.SetTransaction _,
-                    SessionCommand.ResetAll _,
-                    SessionCommand.Show _ -> true;
-            case Command.Query _ -> !statement.accessesRows();
-            default -> false;
-        };
-    }
-
     private LoopFuture<Void> runWithRetry(CompiledStatement statement, Portal portal, long rowLimit) {
-        if (session.coordinator().isInBlock() && statement.accessesRows()) {
-            transaction.recordClientRead(statement.getResultFootprint());
-        }
+
         if (!statement.catalog().tableLocks().isEmpty()
                 || session.schema().provisionalChanges().isActive()) {
             TableLock conflict = checkTableLocks(statement);
@@ -364,13 +302,7 @@ public final class StatementExecutor {
             return null;
         }
         session.schema().provisionalChanges().checkInEffect(statement.catalog());
-        if (statement.findWritePlan() != null) {
-            session.schema()
-                    .provisionalChanges()
-                    .recordWrite(
-                            transaction.getPublishedCatalog(),
-                            statement.getWrite().getFootprint());
-        }
+
         return session.schema().tableLocks().findConflict(statement.catalog(), statement::conflictsWith);
     }
 

@@ -1,15 +1,11 @@
 package io.lockstep.gateway.transaction;
 
 import com.google.common.collect.ImmutableSet;
-import io.lockstep.gateway.async.Futures;
-import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
-import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reports the failure of an operation that commits in several parts. */
+/** Reports the failure of a statement after some of its rows have committed. */
 public final class PartialCommits {
     /** Tells this 08007 from that of a write that may still commit. The JDBC driver matches the text. */
     private static final String FINAL_OUTCOME_HINT = "Nothing else has committed, or will commit.";
@@ -37,16 +33,13 @@ public final class PartialCommits {
                 || error.message().contains(COMMITTED_PART_PREFIX);
     }
 
-    /** Runs {@code step}, whose failure then states that {@code committedPart} stays committed. */
-    public static LoopFuture<Void> runAfter(String committedPart, Supplier<LoopFuture<Void>> step) {
-        return Futures.call(step).exceptionally(failure -> {
-            throw new SqlException(describe(Futures.toSqlError(failure), committedPart));
-        });
+    static boolean blamesStatement(SqlError error) {
+        return STATEMENT_ERROR_CLASSES.contains(error.sqlState().substring(0, 2));
     }
 
     /** Returns whether a client may take {@code error} to mean that nothing was written. */
-    static boolean invitesRetry(SqlError error) {
-        return !STATEMENT_ERROR_CLASSES.contains(error.sqlState().substring(0, 2))
+    private static boolean invitesRetry(SqlError error) {
+        return !blamesStatement(error)
                 && !error.sqlState().equals(SqlState.QUERY_CANCELED)
                 && !error.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
     }

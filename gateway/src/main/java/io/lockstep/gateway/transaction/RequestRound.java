@@ -3,40 +3,41 @@ package io.lockstep.gateway.transaction;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.gateway.async.Futures;
-import io.lockstep.gateway.transaction.KeyTransaction.MoveRole;
-import io.lockstep.gateway.transaction.KeyTransaction.Phase;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardTransaction;
+import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one request for each of some shard key values, repeats those with stale plans, and combines the results. A
+ * Sends one request for each of some parts of a transaction, repeats those with stale plans, and combines the results. A
  * transaction runs one round at a time, and reuses this object for all.
  */
 final class RequestRound implements ShardTransaction.LockWaitListener {
+    static final int MAX_CONCURRENT_REQUESTS = 256;
+
+    /** Up to this many parts are locked one after another, so that applications can avoid deadlocks by their order. */
+    static final int MAX_ORDERED_PART_COUNT = 64;
+
     private final TransactionContext context;
     private final LongFunction<Cancellable> lockWaitReporter;
     private final Runnable cancellationListener = this::interruptRequests;
-    private List<KeyTransaction> targets = List.of();
+    private List<TransactionPart> targets = List.of();
+    private UnaryOperator<StatementOptions> optionsEditor = UnaryOperator.identity();
     private LoopFuture<Void> outcome = LoopFuture.DONE;
     private boolean commits;
-    private boolean isAtomic;
+    private boolean mayEndLockWaits;
+    private boolean endsLockWaits;
     private int maxPendingCount;
     private int pendingCount;
     private int nextIndex;
-
-    /** The targets from this index on are the sources of moved rows, and wait for the commits of the others. */
-    private int barrierIndex;
-
     private long heldResultBytes;
     private @Nullable Cancellable lockWaitReport;
 
@@ -48,11 +49,6 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
         this.lockWaitReporter = lockWaitReporter;
     }
 
-    /** Sets whether the commit requests of later rounds belong to an {@link io.lockstep.protocol.shard.AtomicCommit}. */
-    void setAtomic(boolean atomic) {
-        isAtomic = atomic;
-    }
-
     boolean isRunning() {
         return !outcome.isDone();
     }
@@ -61,24 +57,42 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
         failure = null;
     }
 
-    /**
-     * Runs the queued statements of {@code keys} in that order, at most {@code maxConcurrency} requests at a time. The
-     * list must not change meanwhile.
-     */
-    LoopFuture<Void> start(List<KeyTransaction> keys, boolean commitsKeys, int maxConcurrency) {
+    /** Sets whether {@link #tryEndLockWaits} succeeds, and returns whether it has since the previous call. */
+    boolean allowEndingLockWaits(boolean isAllowed) {
+        boolean hasEndedLockWaits = endsLockWaits;
+        endsLockWaits = false;
+        mayEndLockWaits = isAllowed;
+        return hasEndedLockWaits;
+    }
+
+    boolean tryEndLockWaits() {
+        endsLockWaits = mayEndLockWaits;
+        return endsLockWaits;
+    }
+
+    /** Runs the queued statements of {@code parts}, and locks them in that order unless they are many. */
+    LoopFuture<Void> runStatements(List<TransactionPart> parts, UnaryOperator<StatementOptions> editor) {
+        boolean isOrdered =
+                parts.size() <= MAX_ORDERED_PART_COUNT && parts.stream().anyMatch(part -> !part.isLocked);
+        return start(parts, false, isOrdered ? 1 : MAX_CONCURRENT_REQUESTS, editor);
+    }
+
+    /** Sends at most {@code maxConcurrency} requests at a time. {@code parts} must not change meanwhile. */
+    LoopFuture<Void> start(
+            List<TransactionPart> parts,
+            boolean commitsParts,
+            int maxConcurrency,
+            UnaryOperator<StatementOptions> editor) {
         checkState(!isRunning(), "%s requests of the previous round are pending", pendingCount);
         SqlError obstacle = failure != null ? failure : context.cancellation().reason();
         if (obstacle != null) {
             return LoopFuture.failedFuture(new SqlException(obstacle));
         }
-        commits = commitsKeys;
+        commits = commitsParts;
         maxPendingCount = maxConcurrency;
+        optionsEditor = editor;
         nextIndex = 0;
-        targets = keys;
-        barrierIndex = keys.size();
-        if (commits && keys.size() > 1 && !isAtomic) {
-            deferMoveSources();
-        }
+        targets = parts;
         LoopFuture<Void> result = new LoopFuture<>();
         outcome = result;
         context.cancellation().addListener(cancellationListener);
@@ -91,139 +105,81 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
         if (lockWaitReport == null) {
             lockWaitReport = lockWaitReporter.apply(elapsedNanos);
         }
-        return context.cancellation().reason() == null;
+        return !endsLockWaits && context.cancellation().reason() == null;
     }
 
-    void onResult(KeyTransaction key, ShardResult result) {
+    void onResult(TransactionPart part, ShardResult result) {
         context.recordResult(result);
-        if (commits || targets.size() == 1 || tryHoldResults(key, result)) {
-            key.recordResult(result, commits);
-            if (result.isStalePlan() ? tryReplan(key) : tryReplay(key)) {
+        if (targets.size() == 1 || tryHoldResults(part, result)) {
+            part.recordResult(result);
+            if (result.isStalePlan() && tryReplan(part)) {
                 return;
             }
         }
-        finishRequest(key);
+        pendingCount--;
         sendNextRequests();
     }
 
-    private void deferMoveSources() {
-        Predicate<KeyTransaction> isSource = key -> key.moveRole == MoveRole.SOURCE;
-        targets = targets.stream().sorted(Comparator.comparing(isSource::test)).toList();
-        barrierIndex -= (int) targets.stream().filter(isSource).count();
-    }
-
     private void sendNextRequests() {
-        while (nextIndex < barrierIndex && pendingCount < maxPendingCount) {
-            KeyTransaction key = targets.get(nextIndex++);
-            pendingCount++;
-            if (!trySendRequest(key)) {
-                finishRequest(key);
+        while (nextIndex < targets.size() && pendingCount < maxPendingCount) {
+            if (trySendRequest(targets.get(nextIndex++))) {
+                pendingCount++;
             }
         }
-        if (pendingCount > 0) {
-            return;
-        }
-        if (barrierIndex < targets.size() && countCommittedKeys() == barrierIndex) {
-            commitMoveSources();
-        } else {
+        if (pendingCount == 0) {
             finishRound();
         }
     }
 
-    private boolean trySendRequest(KeyTransaction key) {
-        key.error = context.cancellation().reason();
-        if (key.error == null) {
-            key.sendRequest(commits, context.createStatementOptions());
+    private boolean trySendRequest(TransactionPart part) {
+        part.error = context.cancellation().reason();
+        if (part.error == null) {
+            part.sendRequest(commits, optionsEditor.apply(context.createStatementOptions()));
         }
-        return key.error == null;
+        return part.error == null;
     }
 
-    private void finishRequest(KeyTransaction key) {
-        pendingCount--;
-        if (commits && targets.size() > 1) {
-            // A failed key must not keep its lock while another one waits.
-            key.shardTransaction.rollback();
-        }
-    }
-
-    /** Commits the deletion of moved rows only once a cut covers their insertion, so that no read misses a row. */
-    private void commitMoveSources() {
-        context.awaitCausalDependencies(TransactionContext.NO_SHARD).addCallback((_, cause) -> {
-            if (cause == null) {
-                barrierIndex = targets.size();
-                sendNextRequests();
-            } else {
-                targets.get(barrierIndex).error = Futures.toSqlError(cause);
-                finishRound();
-            }
-        });
-    }
-
-    /** Returns false if only queries of {@code key} are stale. Their statement starts over instead. */
-    private boolean tryReplan(KeyTransaction key) {
-        List<ShardCall> staleWrites = ShardCall.findOldestWrites(key.queuedCalls);
+    /** Returns false if only queries of {@code part} are stale. Their statement starts over instead. */
+    private boolean tryReplan(TransactionPart part) {
+        List<ShardCall> staleWrites = ShardCall.findOldestWrites(part.queuedCalls);
         if (staleWrites.isEmpty()) {
             return false;
         }
-        resendAfter(ShardCall.replanAll(context, staleWrites), key);
-        return true;
-    }
-
-    /** Runs the writes of {@code key} again if a schema change has failed their commit, since other keys may have committed. */
-    private boolean tryReplay(KeyTransaction key) {
-        ReplayLog log = key.replayLog;
-        if (log == null
-                || !commits
-                || isAtomic
-                || targets.size() == 1
-                || !ShardResult.SCHEMA_CHANGED.equals(key.error)) {
-            return false;
-        }
-        key.replayLog = null;
-        key.queuedCalls.clear();
-        key.queuedCalls.addAll(log.getWrites());
-        resendAfter(log.resetTransaction(key.shardTransaction), key);
-        return true;
-    }
-
-    private void resendAfter(LoopFuture<?> preparation, KeyTransaction key) {
-        preparation.addCallback((_, cause) -> {
+        ShardCall.replanAll(context, staleWrites).addCallback((_, cause) -> {
             if (cause != null) {
-                key.error = Futures.toSqlError(cause);
+                part.error = Futures.toSqlError(cause);
             }
-            if (cause != null || !trySendRequest(key)) {
-                finishRequest(key);
+            if (cause != null || !trySendRequest(part)) {
+                pendingCount--;
                 sendNextRequests();
             }
         });
+        return true;
     }
 
-    /** Counts the rows of {@code result}, or fails {@code key} with 53200. A rollback then undoes its statements. */
-    private boolean tryHoldResults(KeyTransaction key, ShardResult result) {
+    /** Counts the rows of {@code result}, or fails {@code part} with 53200. A rollback then undoes its statements. */
+    private boolean tryHoldResults(TransactionPart part, ShardResult result) {
         long byteCount = StatementResult.sumPackedBytes(result.statements());
         try {
-            context.reserveResultMemory(byteCount);
+            context.reserveMemory(byteCount, "the results of several shard key values");
             heldResultBytes += byteCount;
             return true;
         } catch (SqlException e) {
-            key.error = e.error();
+            part.error = e.error();
             return false;
         }
     }
 
-    /**
-     * A commit in flight may still succeed, so this only ends lock waits and costly expressions, and the results
-     * decide.
-     */
+    /** A commit in flight may still succeed, so this only ends lock waits and costly expressions, and the results decide. */
     private void interruptRequests() {
         // Another listener of the same cancellation may have ended the statement, and this is the next one's round.
         if (context.cancellation().reason() == null) {
             return;
         }
-        for (KeyTransaction key : targets) {
-            key.shardTransaction.cancelEvaluation();
-            if (key.phase == Phase.UNLOCKED) {
-                key.shardTransaction.rollback();
+        for (TransactionPart part : targets) {
+            part.shardTransaction.cancelEvaluation();
+            if (!part.isLocked) {
+                part.shardTransaction.rollback();
             }
         }
     }
@@ -231,7 +187,7 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
     private void finishRound() {
         context.cancellation().removeListener(cancellationListener);
         if (heldResultBytes > 0) {
-            context.releaseResultMemory(heldResultBytes);
+            context.releaseMemory(heldResultBytes);
             heldResultBytes = 0;
         }
         if (lockWaitReport != null) {
@@ -240,11 +196,12 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
         }
         SqlError error = chooseError();
         if (ShardResult.STALE_PLAN.equals(error)) {
-            targets.forEach(key -> key.queuedCalls.removeIf(call -> !call.isWrite()));
+            targets.forEach(part -> part.queuedCalls.removeIf(call -> !call.isWrite()));
         } else {
             failure = error;
         }
         targets = List.of();
+        optionsEditor = UnaryOperator.identity();
         if (error == null) {
             outcome.complete(null);
         } else {
@@ -257,27 +214,15 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
         SqlError error = commits ? null : context.cancellation().reason();
         long failedPosition = Long.MAX_VALUE;
         for (int index = 0; index < targets.size(); index++) {
-            KeyTransaction key = targets.get(index);
-            if (key.error != null) {
-                // The client gets the error as the reply to the earliest statement that failed.
-                error = error != null && key.getFirstQueuePosition() < failedPosition
-                        ? PartialCommits.chooseError(key.error, error)
-                        : PartialCommits.chooseError(error, key.error);
-                failedPosition = Math.min(failedPosition, key.getFirstQueuePosition());
+            TransactionPart part = targets.get(index);
+            // The client gets the error as the reply to the earliest statement that failed.
+            if (part.error != null && (error == null || part.getFirstQueuePosition() < failedPosition)) {
+                error = part.error;
+                failedPosition = part.getFirstQueuePosition();
             }
         }
-        if (error == null) {
-            return null;
-        }
-        error = PartialCommits.chooseError(context.cancellation().reason(), error);
-        long committedCount = isAtomic ? 0 : countCommittedKeys();
-        return committedCount == 0
-                ? error
-                : PartialCommits.describe(
-                        error, "the writes under " + committedCount + " of " + targets.size() + " shard key values");
-    }
-
-    private long countCommittedKeys() {
-        return targets.stream().filter(key -> key.phase == Phase.COMMITTED).count();
+        return error == null
+                ? null
+                : PartialCommits.chooseError(context.cancellation().reason(), error);
     }
 }

@@ -22,8 +22,7 @@ public final class ShardCall extends ShardStatement implements WriteOutcome {
         ShardPlan replan(Catalog catalog);
     }
 
-    private @Nullable Replanner replanner;
-    private @Nullable Replanner replayPlanner;
+    private final @Nullable Replanner replanner;
     private long queuePosition;
     private boolean retainsRows;
     private @Nullable StatementResult result;
@@ -74,19 +73,6 @@ public final class ShardCall extends ShardStatement implements WriteOutcome {
         return requireNonNull(result, "the statement has not succeeded");
     }
 
-    /** Lets this write run again after the client has received its result. {@code planner} must throw if that could differ. */
-    public void allowReplayAfterReply(Replanner planner) {
-        replayPlanner = planner;
-    }
-
-    boolean canReplayAfterReply() {
-        return replayPlanner != null;
-    }
-
-    void startReplayAfterReply() {
-        replanner = requireNonNull(replayPlanner);
-    }
-
     boolean isWrite() {
         return replanner != null;
     }
@@ -106,6 +92,10 @@ public final class ShardCall extends ShardStatement implements WriteOutcome {
         if (!retainsRows) {
             rows = null;
         }
+    }
+
+    void clearResult() {
+        result = null;
     }
 
     /** Allows this call to be sent again after it has succeeded. */

@@ -15,8 +15,11 @@ public interface TransactionContext {
 
     StatementOptions createStatementOptions();
 
-    /** Returns whether {@code lockstep.atomicity} lets each shard key value commit separately. */
-    boolean isPerKey();
+    /** Returns the number of shard key values beyond which several share one transaction on their shard. */
+    int getMaxUngroupedKeyCount();
+
+    /** Returns the limit for the changes on all shards together. */
+    long getMaxTransactionBytes();
 
     /** Adds the position that {@code result} wrote or observed to the causal dependencies. */
     void recordResult(ShardResult result);
@@ -27,9 +30,6 @@ public interface TransactionContext {
      */
     LoopFuture<Void> awaitCausalDependencies(int shardId);
 
-    /** Waits until a cut covers the committed writes. Never fails. */
-    LoopFuture<Void> awaitVisibility();
-
     /** Plans {@code write} under a catalog after {@code staleVersion} in which no other transaction locks its table. */
     LoopFuture<ShardPlan> replanWhenWritable(long staleVersion, ShardCall.Replanner write);
 
@@ -39,12 +39,10 @@ public interface TransactionContext {
      */
     Cancellable reportLockWait(RowParticipant rows, long elapsedNanos);
 
-    /**
-     * Counts the results of some shard key values while those of others are awaited. Throws 53200 if they do not fit.
-     */
-    void reserveResultMemory(long byteCount);
+    /** Counts memory of the session. Throws 53200, which names {@code purpose}, if it does not fit. */
+    void reserveMemory(long byteCount, String purpose);
 
-    void releaseResultMemory(long byteCount);
+    void releaseMemory(long byteCount);
 
     /** Counts a new savepoint. Throws 53200 if it does not fit. */
     void reserveSavepointMemory(String name, int lockedKeyCount);

@@ -50,6 +50,10 @@ final class BatchQueue {
     private final List<Batch> queue = new ArrayList<>();
     private final BitSet busyShards = new BitSet();
     private final BatchWindow window;
+
+    /** Whether a rollback discards the committed batches. */
+    private final boolean isHidden;
+
     private final long maxPendingBytes;
     private ShardPlan plan;
     private long committedRowCount;
@@ -75,6 +79,7 @@ final class BatchQueue {
                         * (MAX_QUEUED_BATCHES + openBatches.length)
                         * session.lane().resources().tuning().bulkBatchBytes());
         this.plan = write.shardPlan();
+        this.isHidden = session.coordinator().hidesRowsOf(write.tableId());
     }
 
     /** Returns whether a write that holds {@code heldBytes} should free them, instead of growing by {@code growthBytes}. */
@@ -164,6 +169,14 @@ final class BatchQueue {
         error = PartialCommits.chooseError(error, cause);
         return Futures.repeatWhile(() -> !busyShards.isEmpty(), () -> nextReply).thenApply(_ -> {
             SqlError finalError = requireNonNull(error);
+            if (isHidden) {
+                throw new SqlException(
+                        finalError.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN)
+                                ? new SqlError(
+                                        SqlState.SERIALIZATION_FAILURE,
+                                        "a shard did not confirm a batch of the statement")
+                                : finalError);
+            }
             throw new SqlException(
                     committedRowCount == 0 ? finalError : PartialCommits.describe(finalError, describeCommittedRows()));
         });
@@ -210,7 +223,7 @@ final class BatchQueue {
     private void sendBatch(Batch batch, int attempt) {
         long sentVersion = plan.catalogVersion();
         long sentNanos = session.lane().loop().nowNanos();
-        BatchTransaction.commitBatch(session, plan, parameters, batch.rows, result -> {
+        BatchTransaction.commitBatch(session, plan, parameters, batch.rows, write.getRemoteParentIds(), result -> {
             window.recordLatency(session.lane().loop().nowNanos() - sentNanos);
             session.token().addResult(result);
             SqlError failure = result.error();

@@ -51,9 +51,17 @@ public final class CopyIn implements CopyInHandler {
                 tableName,
                 command.columns(),
                 session.settings().timeZone());
-        session.transaction().recordWrite(insert.getFootprint());
-        CopyIn copy =
-                new CopyIn(session, decoder, new RowStreamWriter(session, insert, new Object[0], new byte[0], null));
+
+        CopyIn copy = new CopyIn(
+                session,
+                decoder,
+                new RowStreamWriter(
+                        session,
+                        insert,
+                        new Object[0],
+                        new byte[0],
+                        null,
+                        session.transaction().isSingleStatement()));
         session.cancellation().throwIfCancelled();
         session.recordProgress();
         LoopFuture<Void> input = session.cancellation()

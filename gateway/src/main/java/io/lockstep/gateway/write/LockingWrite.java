@@ -67,9 +67,7 @@ final class LockingWrite {
             WriteLocks locks,
             Object[] parameters,
             Function<LockingWrite, LoopFuture<WriteOutcome>> body) {
-        boolean isWholeTransaction = !session.transaction().mayContinue()
-                && session.coordinator().rows().getLockedKeys().isEmpty()
-                && !session.schema().isActive();
+        boolean isWholeTransaction = session.transaction().isSingleStatement();
         return locks.evaluateScannedKeys(session, parameters).thenCompose(scannedKeys -> {
             LockingWrite write = new LockingWrite(session, locks, scannedKeys, isWholeTransaction, body);
             return locks.findKeys(session, parameters).thenCompose(found -> {
@@ -106,22 +104,23 @@ final class LockingWrite {
         addedKeys = keys.stream()
                 .filter(key -> !getRows().getLockedKeys().contains(key))
                 .toList();
-        getRows().setAllowsReplay(canRetryConflict() && session.settings().isPerKey());
+
         locks.enqueueLocks(session, orderedKeys);
         return Futures.call(() -> body.apply(this))
-                .whenComplete((_, _) -> getRows().setAllowsReplay(false))
                 .thenCompose(this::finishAttempt)
                 .exceptionallyCompose(this::retry);
     }
 
     private LoopFuture<WriteOutcome> finishAttempt(WriteOutcome outcome) {
         // A value without rows must not use up the only one of the transaction.
-        if (isWholeTransaction || !locks.isNamed() || session.settings().isSingleKey()) {
+        if (isWholeTransaction
+                || !locks.isNamed()
+                || !session.transaction().isolation().allowsSeveralKeys()) {
             releaseUnwrittenKeys();
         }
         // The statement can start over only until it completes, so its commit must be a part of it.
         return canRetryConflict() && getRows().hasWrites()
-                ? session.coordinator().commitWritesEarly().thenApply(_ -> outcome)
+                ? session.coordinator().commitStatement().thenApply(_ -> outcome)
                 : LoopFuture.completedFuture(outcome);
     }
 
@@ -171,8 +170,8 @@ final class LockingWrite {
                 .distinct()
                 .limit(WriteLocks.MAX_KEY_COUNT + 1)
                 .toList();
-        // Under single_key, a second value is an error only if the statement has a row for it.
-        boolean isLockable = !session.settings().isSingleKey()
+        // Where a second value is an error, it is one only if the statement has a row for it.
+        boolean isLockable = session.transaction().isolation().allowsSeveralKeys()
                 ? selected.size() <= WriteLocks.MAX_KEY_COUNT
                 : selected.size() == 1 && (!addedKeys.isEmpty() || !getRows().isAdditionalKey(selected.getFirst()));
         return isLockable ? selected : List.of();

@@ -7,7 +7,7 @@ import com.google.common.primitives.Bytes;
 import io.lockstep.gateway.query.PreparedQuery;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
-import io.lockstep.gateway.session.WriteFootprint;
+import io.lockstep.gateway.transaction.RowParticipant;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.gateway.transaction.WriteOutcome;
 import io.lockstep.pgwire.PackedParameters;
@@ -30,15 +30,11 @@ import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +48,10 @@ public final class PreparedWrite implements ShardCall.Replanner {
     private final Command.Write command;
     private final Function<Catalog, Command.Write> rebinder;
     private final Table table;
-    private final WriteFootprint footprint;
+
+    /** The tables that it references under other shard key values. */
+    private final int[] remoteParentIds;
+
     private final ShardPlan shardPlan;
     private final UsedParameters usedParameters;
     /** The plan as shards run it: without the parameters that only the source reads. */
@@ -66,11 +65,10 @@ public final class PreparedWrite implements ShardCall.Replanner {
     private final @Nullable WriteLocks locks;
     private final boolean mayChangeImmutableKey;
     private final @Nullable PreparedQuery firstKeyChange;
-    private final int firstUnusedId;
+
     private final boolean hasDependentRows;
     private final boolean canRepeatShardKey;
-    /** Null if a second run on the same rows could have another result. */
-    private final ShardCall.@Nullable Replanner replayPlanner;
+
     /** Takes the parameter count. Null unless the statement can move rows from one shard key value to others. */
     private final @Nullable IntFunction<ShardKeyUpdate> shardKeyUpdateFactory;
 
@@ -83,7 +81,11 @@ public final class PreparedWrite implements ShardCall.Replanner {
         this.command = command;
         this.rebinder = rebinder;
         table = catalog.getTable(command.plan().tableId());
-        footprint = WriteFootprint.create(catalog, command);
+        remoteParentIds = table.foreignKeys().stream()
+                .filter(key -> !key.isLocal(table) && !(command.plan() instanceof WritePlan.Delete))
+                .mapToInt(ForeignKey::parentTableId)
+                .distinct()
+                .toArray();
         usedParameters =
                 UsedParameters.findUsedParameters(command.plan(), command.source() == null ? 0 : parameterCount);
         plan = usedParameters.renumberParameters(command.plan());
@@ -109,10 +111,10 @@ public final class PreparedWrite implements ShardCall.Replanner {
         firstKeyChange = command.keyChangeCheck() == null
                 ? null
                 : new PreparedQuery(catalog, command.keyChangeCheck().planFirstViolation());
-        firstUnusedId = catalog.nextId();
+
         hasDependentRows = changesParentKeys(catalog, table, command.plan());
         canRepeatShardKey = table.primaryKey().size() > 1 && namesSingleRows(table, command.plan(), parameterCount);
-        replayPlanner = hasRepeatableResult(plan) ? this::replanAfterReply : null;
+
         shardKeyUpdateFactory =
                 command.plan() instanceof WritePlan.Update update && ShardKeyUpdate.isApplicable(catalog, update)
                         ? totalCount -> new ShardKeyUpdate(catalog, update, totalCount)
@@ -122,14 +124,15 @@ public final class PreparedWrite implements ShardCall.Replanner {
     /** Queues the statement in the session's transaction. */
     public LoopFuture<WriteOutcome> execute(Session session, PackedParameters parameters) {
         session.transaction().isolation().recordWrite();
-        session.transaction().recordWrite(footprint);
+
         if (source == null && computedParameters == null) {
             return enqueueWrite(session, parameters.toByteArray());
         }
+        boolean isSingleStatement = session.transaction().isSingleStatement();
         Function<@Nullable LockingWrite, LoopFuture<WriteOutcome>> body;
         if (source != null) {
             Object[] values = parameters.decode();
-            body = locking -> writeSourceRows(session, values, locking);
+            body = locking -> writeSourceRows(session, values, locking, isSingleStatement);
         } else {
             byte[] packed = parameters.toByteArray();
             body = locking -> writeComputedRow(session, packed, locking);
@@ -138,12 +141,13 @@ public final class PreparedWrite implements ShardCall.Replanner {
     }
 
     private LoopFuture<WriteOutcome> writeSourceRows(
-            Session session, Object[] parameters, @Nullable LockingWrite locking) {
+            Session session, Object[] parameters, @Nullable LockingWrite locking, boolean isSingleStatement) {
         return SessionWork.compute(session, () -> usedParameters.encodeValues(parameters))
                 .thenCompose(packed -> requireNonNull(source)
                         .open(session, parameters)
-                        .thenCompose(rows ->
-                                new RowStreamWriter(session, this, parameters, packed, locking).writeAll(rows)));
+                        .thenCompose(rows -> new RowStreamWriter(
+                                        session, this, parameters, packed, locking, isSingleStatement)
+                                .writeAll(rows)));
     }
 
     private LoopFuture<WriteOutcome> writeComputedRow(Session session, byte[] packed, @Nullable LockingWrite locking) {
@@ -164,15 +168,9 @@ public final class PreparedWrite implements ShardCall.Replanner {
                     .apply(RowCodec.countFields(parameters, 0, parameters.length))
                     .execute(session, parameters);
         }
-        LoopFuture<WriteOutcome> queued = hasComputedShardKey || parameters.length > MAX_UNMETERED_BYTES
-                ? computeShardKey(session, parameters).thenApply(key -> enqueueCall(session, key, parameters))
-                : LoopFuture.completedFuture(
-                        enqueueCall(session, keyContext.encodeShardKey(shardKey, parameters), parameters));
-        // A refusal must precede the commit of the transaction's other keys.
-        return mayChangeImmutableKey && session.settings().isPerKey()
-                ? queued.thenCompose(
-                        outcome -> session.coordinator().rows().flush().thenApply(_ -> outcome))
-                : queued;
+        return hasComputedShardKey || parameters.length > MAX_UNMETERED_BYTES
+                ? computeShardKey(session, parameters).thenCompose(key -> enqueueCall(session, key, parameters))
+                : enqueueCall(session, keyContext.encodeShardKey(shardKey, parameters), parameters);
     }
 
     @Override
@@ -187,49 +185,6 @@ public final class PreparedWrite implements ShardCall.Replanner {
             throw createSchemaChangeError();
         }
         return ShardPlan.ofWrite(catalog, usedParameters.renumberParameters(rebound));
-    }
-
-    /** Like {@link #replanRemainingRows}, for a write that must find the same rows and store the same values again. */
-    private ShardPlan replanAfterReply(Catalog catalog) {
-        ShardPlan newPlan = replanRemainingRows(catalog);
-        Table newTable = catalog.getTable(table.id());
-        if (newTable.storageId() != table.storageId()
-                || Collections.indexOfSubList(newTable.columns(), table.columns()) != 0
-                || changesParentKeys(catalog, newTable, plan) != hasDependentRows
-                || (plan instanceof WritePlan.Delete
-                        && !listCascades(newPlan, catalog).equals(listCascades(shardPlan, catalog)))) {
-            throw createSchemaChangeError();
-        }
-        return newPlan;
-    }
-
-    /**
-     * Lists the cascading foreign keys that a deletion can reach, each with the id of its child table. A table that is new or
-     * dropped in {@code catalog} has no rows under a value that stayed locked.
-     */
-    private Set<Map.Entry<Integer, ForeignKey>> listCascades(ShardPlan deletion, Catalog catalog) {
-        return deletion.decodeTables().stream()
-                .filter(child -> child.id() < firstUnusedId && catalog.findTable(child.id()) != null)
-                .flatMap(child -> child.foreignKeys().stream()
-                        .filter(ForeignKey::cascadesDelete)
-                        .map(key -> Map.entry(child.id(), key)))
-                .collect(Collectors.toSet());
-    }
-
-    /** A new unique index could make an ON CONFLICT without a target skip a row. */
-    private static boolean hasRepeatableResult(WritePlan plan) {
-        if (plan instanceof WritePlan.Insert insert
-                && insert.onConflict() != null
-                && insert.onConflict().arbiterId() == WritePlan.OnConflict.ANY_CONSTRAINT) {
-            return false;
-        }
-        List<Expression> expressions = new ArrayList<>();
-        var _ = plan.mapExpressions(expression -> {
-            expressions.add(Expressions.removeCalls(
-                    expression, Set.of("now()", "current_timestamp()", "transaction_timestamp()")));
-            return expression;
-        });
-        return expressions.stream().allMatch(Expressions::isDeterministic);
     }
 
     private WritePlan rebindPlan(Catalog catalog) {
@@ -251,15 +206,16 @@ public final class PreparedWrite implements ShardCall.Replanner {
                 SqlState.SERIALIZATION_FAILURE, "could not serialize access due to a concurrent schema change");
     }
 
-    Set<Integer> listRemoteParentIds() {
-        return table.foreignKeys().stream()
-                .filter(key -> !key.isLocal(table))
-                .map(ForeignKey::parentTableId)
-                .collect(Collectors.toSet());
+    int[] getRemoteParentIds() {
+        return remoteParentIds;
     }
 
-    public WriteFootprint getFootprint() {
-        return footprint;
+    boolean referencesOwnTable() {
+        return table.foreignKeys().stream().anyMatch(key -> key.parentTableId() == table.id());
+    }
+
+    boolean isInsert() {
+        return plan instanceof WritePlan.Insert;
     }
 
     int tableId() {
@@ -300,13 +256,22 @@ public final class PreparedWrite implements ShardCall.Replanner {
         });
     }
 
-    private WriteOutcome enqueueCall(Session session, ByteKey key, byte[] parameters) {
-        if (!(plan instanceof WritePlan.Insert) && key.equals(NULL_KEY)) {
-            return new CombinedOutcome(List.of(), 0);
+    private LoopFuture<WriteOutcome> enqueueCall(Session session, ByteKey key, byte[] parameters) {
+        if (!isInsert() && key.equals(NULL_KEY)) {
+            return LoopFuture.completedFuture(new CombinedOutcome(List.of(), 0));
         }
-        ShardCall call = allowReplay(createCall(parameters));
+        ShardCall call = createCall(parameters);
+        RowParticipant rows = session.coordinator().rows();
+        if (rows.hasInsertedInto(remoteParentIds) && (rows.getLockedKeys().size() > 1 || rows.isAdditionalKey(key))) {
+            return rows.flush()
+                    .thenCompose(_ -> {
+                        session.transaction().enqueue(key, call);
+                        return rows.flushChildren(remoteParentIds);
+                    })
+                    .thenApply(_ -> call);
+        }
         session.transaction().enqueue(key, call);
-        return call;
+        return LoopFuture.completedFuture(call);
     }
 
     ShardCall createCall(byte[] parameters) {
@@ -314,22 +279,10 @@ public final class PreparedWrite implements ShardCall.Replanner {
     }
 
     ShardCall createRowsCall(byte[] parameters, byte[] packedRows, boolean isPartial) {
-        return allowReplay(ShardCall.ofWrite(shardPlan, parameters, packedRows, isPartial, this::replanRemainingRows));
+        return ShardCall.ofWrite(shardPlan, parameters, packedRows, isPartial, this::replanRemainingRows);
     }
 
-    private ShardCall allowReplay(ShardCall call) {
-        if (replayPlanner != null) {
-            call.allowReplayAfterReply(replayPlanner);
-        }
-        return call;
-    }
-
-    /** Returns whether a shard may refuse the statement because it changes an {@link ImmutableKey}. */
-    boolean mayChangeImmutableKey() {
-        return mayChangeImmutableKey;
-    }
-
-    /** Returns whether {@link #checkKeyChanges} predicts that refusal. */
+    /** Returns whether {@link #checkKeyChanges} predicts if a shard refuses the change of an {@link ImmutableKey}. */
     boolean canCheckKeyChanges() {
         return !mayChangeImmutableKey || firstKeyChange != null;
     }

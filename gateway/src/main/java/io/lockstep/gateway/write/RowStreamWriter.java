@@ -1,11 +1,13 @@
 package io.lockstep.gateway.write;
 
 import com.google.common.collect.ContiguousSet;
+import com.google.common.primitives.Ints;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.RowSources;
 import io.lockstep.gateway.session.LoopShare;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
+import io.lockstep.gateway.transaction.RowParticipant;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.gateway.transaction.WriteOutcome;
 import io.lockstep.pgwire.SessionMemory;
@@ -13,7 +15,6 @@ import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
 import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.packed.MeteredRows;
@@ -25,14 +26,13 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a write once for each row of a stream. The rows join the session's transaction, except that a large
- * {@code per_key} statement hands those under values that the transaction has not written to a {@link BulkWriter}, which
- * commits them in batches.
+ * Runs a write once for each row of a stream. The rows join the session's transaction, unless they are many and may commit in batches, through
+ * a {@link BulkWriter}. They may if the statement is its whole transaction under {@code per_key}, or if it loads a table whose rows a rollback discards.
  */
 final class RowStreamWriter {
 
@@ -43,10 +43,8 @@ final class RowStreamWriter {
     /** Keeps most rows from touching the memory pool, which all loops share. */
     static final long MEMORY_STEP_BYTES = 8 << 10;
 
-    /** With {@link #MAX_TRANSACTION_BYTES_PER_KEY}, the size of a bulk write that safely fits into one transaction. */
-    private static final int MAX_TRANSACTION_KEY_COUNT = 8192;
-
-    private static final long MAX_TRANSACTION_BYTES_PER_KEY = TuningConfig.DEFAULT.bulkBatchBytes();
+    /** After the first request, larger ones keep the number of the transaction's parts low. */
+    private static final int LATER_BUFFER_FACTOR = 4;
 
     /** A narrow value counts as this much of a buffer. */
     private static final int MIN_BYTES_PER_VALUE = 16;
@@ -60,13 +58,13 @@ final class RowStreamWriter {
     private final byte[] parameters;
     private final @Nullable LockingWrite locking;
     private final SourceRow row;
-    private final boolean isUncommittableMove;
+    private final boolean isHiddenLoad;
     private final boolean allowsBulk;
     private final int maxBufferedRows;
     private final List<BufferedRow> buffer = new ArrayList<>();
     private final List<ShardCall> calls = new ArrayList<>();
-    /** The shard key values whose last call left the statement open. */
-    private @Nullable Set<ByteKey> openKeys;
+    /** A key of each part whose last call left the statement open. */
+    private final Set<ByteKey> openKeys = new LinkedHashSet<>();
 
     private final @Nullable UpsertKeys upsertKeys;
     /** Whether the rows of one shard key value affect each other, so that a bulk write must not divide them. */
@@ -77,32 +75,34 @@ final class RowStreamWriter {
     private long bufferedBytes;
     private @Nullable BulkWriter bulkWriter;
 
-    /** The values that the transaction had written when the bulk write began. Their rows must commit with those writes. */
-    private Set<ByteKey> writtenKeys = Set.of();
-
     /** {@code parameters} has those of the {@code statementParameters} that the write plan reads. */
     RowStreamWriter(
             Session session,
             PreparedWrite write,
             Object[] statementParameters,
             byte[] parameters,
-            @Nullable LockingWrite locking) {
+            @Nullable LockingWrite locking,
+            boolean isSingleStatement) {
         this.locking = locking;
         this.session = session;
         this.memory = session.connection().memory().createAllocation("the rows of a write");
         this.write = write;
         this.statementParameters = statementParameters;
         this.parameters = parameters;
-        this.upsertKeys = session.settings().isPerKey() ? write.createUpsertKeys() : null;
+        boolean isPerKey = session.settings().isPerKey();
+        // A batch cannot reference a row of a later one.
+        this.isHiddenLoad = write.isInsert()
+                && session.coordinator().hidesRowsOf(write.tableId())
+                && (isPerKey || !write.referencesOwnTable());
+        this.allowsBulk = (isHiddenLoad || (isPerKey && isSingleStatement))
+                && !write.returnsRows()
+                && session.transaction().isolation().allowsSeveralKeys();
+        this.upsertKeys = allowsBulk ? write.createUpsertKeys() : null;
         this.row = new SourceRow(session, write, statementParameters, parameters, upsertKeys);
         this.keepsKeysWhole = write.hasDependentRows() || (upsertKeys != null && !upsertKeys.isDuplicateAlwaysError());
-        this.isUncommittableMove =
-                session.settings().isPerKey() && session.coordinator().isLastWriteUncommittable();
-        this.allowsBulk = session.settings().isPerKey() && !write.returnsRows() && !isUncommittableMove;
+
         TuningConfig tuning = session.lane().resources().tuning();
-        this.maxBufferedRows = allowsBulk && !session.coordinator().isInBlock()
-                ? tuning.autocommitBufferRows()
-                : tuning.blockBufferRows();
+        this.maxBufferedRows = allowsBulk && !isHiddenLoad ? tuning.autocommitBufferRows() : tuning.blockBufferRows();
     }
 
     LoopFuture<WriteOutcome> writeAll(RowSource source) {
@@ -127,20 +127,19 @@ final class RowStreamWriter {
         memory.release();
         BulkWriter bulk = bulkWriter;
         if (bulk == null) {
-            if (!canStartBulkWrite() || buffer.size() < maxBufferedRows) {
-                return finishInTransaction();
-            }
-            return !write.canCheckKeyChanges() && fitsOneTransaction()
-                    ? commitBufferInOneTransaction()
-                    : startBulkWrite().thenCompose(_ -> finish());
+            // If only the shards can find a refused change of a key, one transaction makes that refusal precede every
+            // commit.
+            return canStartBulkWrite() && buffer.size() >= maxBufferedRows && write.canCheckKeyChanges()
+                    ? startBulkWrite().thenCompose(_ -> finish())
+                    : finishInTransaction();
         }
         return finishInTransaction()
-                .thenCompose(_ -> session.coordinator().rows().flush())
+                .thenCompose(_ -> getRows().flush())
                 .thenCompose(_ -> bulk.finish())
                 .thenCompose(_ -> session.token().awaitVisibility())
                 .thenApply(_ -> {
-                    if (bulk.committedRowCount() > 0) {
-                        session.coordinator().recordEarlyRowCommit();
+                    if (bulk.committedRowCount() > 0 && !isHiddenLoad) {
+                        session.coordinator().recordCommittedRows();
                     }
                     return new CombinedOutcome(calls, bulk.committedRowCount());
                 });
@@ -149,13 +148,6 @@ final class RowStreamWriter {
     /** Waits for the batches in flight, then fails with {@code failure} and the number of committed rows. */
     <T> LoopFuture<T> abort(Throwable failure) {
         memory.release();
-        if (isUncommittableMove && Futures.hasSqlState(failure, SqlState.PROGRAM_LIMIT_EXCEEDED)) {
-            return LoopFuture.failedFuture(
-                    new SqlException(
-                            Futures.toSqlError(failure)
-                                    .withHint(
-                                            "Run COMMIT before this statement. It cannot commit in batches while a rollback could discard a copy of its rows.")));
-        }
         return bulkWriter == null ? LoopFuture.failedFuture(failure) : bulkWriter.abort(Futures.toSqlError(failure));
     }
 
@@ -178,7 +170,8 @@ final class RowStreamWriter {
             }
             hasUncheckedDuplicates = true;
         }
-        if (bulkWriter != null && (writtenKeys.isEmpty() || !writtenKeys.contains(new ByteKey(row.getShardKey())))) {
+        if (bulkWriter != null
+                && (!getRows().isActive() || !getRows().hasWritesUnder(new ByteKey(row.getShardKey())))) {
             LoopFuture<Void> capacity = bulkWriter.addRow(row.getShardKey(), row.array(), row.offset(), row.length());
             row.releaseFields();
             return capacity;
@@ -191,44 +184,23 @@ final class RowStreamWriter {
         bufferedBytes += sizeBytes;
         row.releaseFields();
         boolean defersBulkWrite = canStartBulkWrite() && (keepsKeysWhole || !write.canCheckKeyChanges());
-        if (bufferedBytes < BUFFER_BYTES && (buffer.size() < maxBufferedRows || defersBulkWrite)) {
+        if (bufferedBytes < BUFFER_BYTES
+                && (buffer.size() < maxBufferedRows * (calls.isEmpty() ? 1 : LATER_BUFFER_FACTOR) || defersBulkWrite)) {
             return LoopFuture.DONE;
         }
         if (canStartBulkWrite()) {
             return startBulkWrite();
         }
         enqueueBuffer(false);
-        return session.coordinator().rows().flush();
+        session.coordinator().recordScriptStatement();
+        return getRows().flush();
     }
 
     private boolean canStartBulkWrite() {
         return allowsBulk && !hasUncheckedDuplicates && bulkWriter == null;
     }
 
-    private boolean fitsOneTransaction() {
-        Map<ByteKey, Long> bytesByKey = new HashMap<>();
-        int maxKeyCount = MAX_TRANSACTION_KEY_COUNT
-                - session.coordinator().rows().getLockedKeys().size();
-        return buffer.stream()
-                .allMatch(buffered -> bytesByKey.merge(buffered.shardKey, buffered.sizeBytes, Long::sum)
-                                <= MAX_TRANSACTION_BYTES_PER_KEY
-                        && bytesByKey.size() <= maxKeyCount);
-    }
-
-    /** Runs a bulk write whose key changes only the shards can find, so that their refusal precedes all its commits. */
-    private LoopFuture<WriteOutcome> commitBufferInOneTransaction() {
-        checkBufferedKeys();
-        session.transaction().isolation().checkSecondKey();
-        // Committing frees the transaction's limit of values for later statements, but must not include earlier writes.
-        boolean hasEarlierWrites = session.coordinator().rows().hasWrites();
-        return finishInTransaction()
-                .thenCompose(outcome -> hasEarlierWrites
-                        ? LoopFuture.completedFuture(outcome)
-                        : session.coordinator().commitWritesEarly().thenApply(_ -> outcome));
-    }
-
     private LoopFuture<Void> startBulkWrite() {
-        session.transaction().isolation().checkSecondKey();
         if (locking != null) {
             locking.releaseSearchedKeys();
         }
@@ -240,46 +212,83 @@ final class RowStreamWriter {
         BulkWriter bulk = new BulkWriter(session, write, parameters);
         bulkWriter = bulk;
         return session.coordinator()
-                .prepareBulkWrite(
-                        write.listRemoteParentIds(), session.transaction().mayLastWriteRemoveOriginals())
-                .thenRun(() -> writtenKeys = session.coordinator().rows().findWrittenKeys())
+                .prepareBulkWrite()
                 .thenCompose(_ -> session.token().awaitCoverage(false))
                 .thenCompose(_ -> Futures.forEach(
                         buffer,
-                        buffered -> writtenKeys.contains(buffered.shardKey)
+                        buffered -> getRows().hasWritesUnder(buffered.shardKey)
                                 ? LoopFuture.DONE
                                 : bulk.addRow(buffered.shardKey.bytes(), buffered.fields, 0, buffered.fields.length)))
                 .thenRun(() -> {
-                    buffer.removeIf(buffered -> !writtenKeys.contains(buffered.shardKey));
+                    buffer.removeIf(buffered -> !getRows().hasWritesUnder(buffered.shardKey));
                     bufferedBytes =
                             buffer.stream().mapToLong(BufferedRow::sizeBytes).sum();
                 });
     }
 
     private LoopFuture<WriteOutcome> finishInTransaction() {
-        enqueueBuffer(true);
-        if (openKeys != null) {
-            List.copyOf(openKeys).forEach(key -> enqueueCall(key, new byte[0], false));
-        }
         WriteOutcome outcome = new CombinedOutcome(calls, 0);
-        // The keys commit separately, so a refusal by one shard must precede all commits.
-        return session.settings().isPerKey() && (write.mayChangeImmutableKey() || keepsKeysWhole)
-                ? session.coordinator().rows().flush().thenApply(_ -> outcome)
-                : LoopFuture.completedFuture(outcome);
+        if (!mayHaveParentInOtherPart()) {
+            enqueueBuffer(true);
+            closeStatement();
+            return LoopFuture.completedFuture(outcome);
+        }
+        // The references are checked at the end of the statement, when every part has its rows.
+        enqueueBuffer(false);
+        return getRows()
+                .flush()
+                .thenCompose(_ -> {
+                    closeStatement();
+                    return getRows().flushChildren(write.getRemoteParentIds());
+                })
+                .thenApply(_ -> outcome);
     }
 
-    /** Makes one call of each run of equal keys, which keeps RETURNING rows in the order of the source. */
-    private void enqueueBuffer(boolean hasLastRow) {
+    private boolean mayHaveParentInOtherPart() {
+        int[] parentIds = write.getRemoteParentIds();
+        boolean hasInsertedParents =
+                getRows().hasInsertedInto(parentIds) || (write.isInsert() && Ints.contains(parentIds, write.tableId()));
+        return hasInsertedParents
+                && Stream.concat(
+                                        getRows().getLockedKeys().stream(),
+                                        buffer.stream().map(BufferedRow::shardKey))
+                                .distinct()
+                                .limit(2)
+                                .count()
+                        > 1;
+    }
+
+    private void closeStatement() {
+        openKeys.forEach(key -> enqueueCall(key, new byte[0], false));
+        openKeys.clear();
+    }
+
+    /** Makes one call for each part or, to keep RETURNING rows in the order of the source, for each run of rows of one part. */
+    private void enqueueBuffer(boolean endsStatement) {
         checkBufferedKeys();
         session.recordProgress();
-        ByteWriter packedRows = new ByteWriter();
-        for (int i = 0; i < buffer.size(); i++) {
-            BufferedRow buffered = buffer.get(i);
-            packedRows.writeLengthPrefixed(buffered.fields);
-            boolean endsBuffer = i + 1 == buffer.size();
-            if (endsBuffer || !buffer.get(i + 1).shardKey.equals(buffered.shardKey)) {
-                enqueueCall(buffered.shardKey, packedRows.toByteArray(), !endsBuffer || !hasLastRow);
-                packedRows.reset();
+        List<Map.Entry<ByteKey, ByteWriter>> runs = new ArrayList<>();
+        Map<ByteKey, ByteWriter> openRuns = new HashMap<>();
+        for (BufferedRow buffered : buffer) {
+            ByteKey partKey = session.transaction().addKey(buffered.shardKey);
+            if (write.returnsRows() && !openRuns.containsKey(partKey)) {
+                openRuns.clear();
+            }
+            openRuns.computeIfAbsent(partKey, _ -> {
+                        runs.add(Map.entry(partKey, new ByteWriter()));
+                        return runs.getLast().getValue();
+                    })
+                    .writeLengthPrefixed(buffered.fields);
+        }
+        Map<ByteKey, ByteWriter> lastRuns = new HashMap<>();
+        runs.forEach(run -> lastRuns.put(run.getKey(), run.getValue()));
+        for (Map.Entry<ByteKey, ByteWriter> run : runs) {
+            boolean isPartial = !endsStatement || !run.getValue().equals(lastRuns.get(run.getKey()));
+            enqueueCall(run.getKey(), run.getValue().toByteArray(), isPartial);
+            if (isPartial) {
+                openKeys.add(run.getKey());
+            } else {
+                openKeys.remove(run.getKey());
             }
         }
         buffer.clear();
@@ -295,11 +304,9 @@ final class RowStreamWriter {
     private void enqueueCall(ByteKey shardKey, byte[] packedRows, boolean isPartial) {
         calls.add(write.createRowsCall(parameters, packedRows, isPartial));
         session.transaction().enqueue(shardKey, calls.getLast());
-        if (isPartial) {
-            openKeys = Objects.requireNonNullElseGet(openKeys, LinkedHashSet::new);
-            openKeys.add(shardKey);
-        } else if (openKeys != null) {
-            openKeys.remove(shardKey);
-        }
+    }
+
+    private RowParticipant getRows() {
+        return session.coordinator().rows();
     }
 }

@@ -18,11 +18,7 @@ import io.lockstep.storage.PackedRows;
 import java.util.ArrayList;
 import java.util.List;
 
-/**
- * Runs a {@code per_key} UPDATE that assigns the shard key as a DELETE that returns the updated rows, and an INSERT of
- * each. The old rows stay locked, and their deletion commits only after the insertions, so a failure can leave both
- * versions of a row but never neither.
- */
+/** Runs an UPDATE that assigns the shard key as a DELETE that returns the updated rows, and an INSERT of each. */
 final class ShardKeyUpdate {
     private final PreparedWrite delete;
     private final PreparedWrite insert;
@@ -74,14 +70,15 @@ final class ShardKeyUpdate {
                                     .thenCompose(destinationKey -> {
                                         insertCalls.add(insert.createCall(insertParameters));
                                         transaction.enqueue(destinationKey, insertCalls.getLast());
-                                        session.coordinator().rows().recordRowMove(sourceKey, destinationKey);
+
                                         return session.coordinator().rows().isQueueFull()
-                                                ? session.coordinator().rows().flush()
+                                                ? session.coordinator()
+                                                        .rows()
+                                                        .flushChildren(insert.getRemoteParentIds())
                                                 : LoopFuture.DONE;
                                     });
                         }))
-                // A constraint violation must fail the statement before any key commits.
-                .thenCompose(_ -> session.coordinator().rows().flush())
+                .thenCompose(_ -> session.coordinator().rows().flushChildren(insert.getRemoteParentIds()))
                 .thenApply(_ -> new CombinedOutcome(insertCalls, 0));
     }
 

@@ -30,7 +30,7 @@ public final class AtomicCommit<P> {
     public interface Driver<P> {
         ShardTransaction getTransaction(P part);
 
-        /** Calls {@link ShardTransaction#execute} for those of {@code parts} that lack their lock or have statements left. */
+        /** Calls {@link ShardTransaction#execute} for those of {@code parts} that lack their lock, or have statements or a rollback left. */
         LoopFuture<Void> runStatements(List<P> parts);
 
         /** Calls {@link ShardTransaction#commit} for each of {@code parts}, with the statements that it has left. */
@@ -44,6 +44,7 @@ public final class AtomicCommit<P> {
     private final Driver<P> driver;
     private final List<P> parts;
     private final ShardTransaction home;
+    private final boolean locksInOrder;
 
     /** The last part of each list sends the request that ends them all. The home shard is absent. */
     private final Map<Integer, List<P>> partsByShardId = new TreeMap<>();
@@ -51,7 +52,8 @@ public final class AtomicCommit<P> {
     private final List<P> homeParts;
     private @Nullable GlobalTransactionId globalId;
 
-    private AtomicCommit(ShardClient client, Driver<P> driver, List<P> parts) {
+    private AtomicCommit(ShardClient client, Driver<P> driver, List<P> parts, boolean locksInOrder) {
+        this.locksInOrder = locksInOrder;
         this.client = client;
         this.driver = driver;
         this.parts = parts;
@@ -63,11 +65,14 @@ public final class AtomicCommit<P> {
     }
 
     /**
-     * Runs the remaining statements of {@code parts}, in that order, and commits them. No two parts may write under the same
+     * Runs the remaining statements of {@code parts}, and commits them. No two parts may write under the same
      * shard key value. Nothing is written after a failure, unless it is 08007. The caller must then roll back every part.
+     *
+     * @param locksInOrder whether the parts take their locks one after another. Otherwise only the last one waits for the others.
      */
-    public static <P> LoopFuture<Void> commitParts(ShardClient client, Driver<P> driver, List<P> parts) {
-        return new AtomicCommit<>(client, driver, List.copyOf(parts)).run();
+    public static <P> LoopFuture<Void> commitParts(
+            ShardClient client, Driver<P> driver, List<P> parts, boolean locksInOrder) {
+        return new AtomicCommit<>(client, driver, List.copyOf(parts), locksInOrder).run();
     }
 
     private LoopFuture<Void> run() {
@@ -78,16 +83,29 @@ public final class AtomicCommit<P> {
     }
 
     private LoopFuture<Void> prepareOtherShards() {
-        int lastIndex = parts.size() - 1;
         if (partsByShardId.isEmpty()) {
-            return driver.runStatements(parts.subList(0, lastIndex));
+            return driver.runStatements(listEarlierParts());
         }
-        // The prepares run concurrently, so only one of them may take new locks: that of the last part but one.
-        boolean runsInPrepare = driver.getTransaction(parts.get(lastIndex - 1)).shardId() != home.shardId();
         LoopFuture<GlobalTransactionId> assignment = home.assignGlobalId();
-        return driver.runStatements(parts.subList(0, runsInPrepare ? lastIndex - 1 : lastIndex))
+        return driver.runStatements(listEarlierParts())
                 .thenCompose(_ -> assignment)
                 .thenCompose(this::sendPrepares);
+    }
+
+    /** Returns the parts whose statements do not run in their shard's prepare or commit request. */
+    private List<P> listEarlierParts() {
+        List<P> earlier = new ArrayList<>();
+        for (int index = 0; index < parts.size() - 1; index++) {
+            P part = parts.get(index);
+            List<P> shardParts = partsByShardId.get(driver.getTransaction(part).shardId());
+            // The prepares run concurrently, so in order only that of the last part but one may take new locks.
+            if (shardParts == null
+                    || !shardParts.getLast().equals(part)
+                    || (locksInOrder && index < parts.size() - 2)) {
+                earlier.add(part);
+            }
+        }
+        return earlier;
     }
 
     private LoopFuture<Void> sendPrepares(GlobalTransactionId assignedId) {

@@ -83,6 +83,10 @@ public sealed interface Operation {
      */
     record ListKeys(long catalogVersion, byte[] fromStorageKey) implements Operation {}
 
+    /** Sent by other shards. Returns one row per key: whether one of the open transactions {@code parts} has inserted it. */
+    record FindUncommittedRows(long clientId, List<StatementOptions.OpenPart> parts, List<byte[]> storageKeys)
+            implements Operation {}
+
     /** A {@link ShardStatement} with its plan named by id, and its packed parameters as a range of an immutable array. */
     record Call(
             UUID planId,
@@ -90,7 +94,8 @@ public sealed interface Operation {
             int parametersOffset,
             int parametersLength,
             byte @Nullable [] rows,
-            boolean isPartial) {}
+            boolean isPartial,
+            byte @Nullable [] shardKey) {}
 
     enum Mode {
         /** Reads without a lock. */

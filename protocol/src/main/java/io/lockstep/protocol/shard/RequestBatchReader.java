@@ -56,7 +56,9 @@ public final class RequestBatchReader extends BatchReader<Operation> {
             int offset = isInline ? input.skip(length) : 0;
             byte[] rows = (flags & RequestBatchWriter.HAS_ROWS) == 0 ? null : readArray(input.readVarInt());
             boolean isPartial = (flags & RequestBatchWriter.IS_PARTIAL) != 0;
-            calls[index] = new Operation.Call(requireNonNull(planId), parameters, offset, length, rows, isPartial);
+            byte[] shardKey = (flags & RequestBatchWriter.HAS_SHARD_KEY) == 0 ? null : readArray(input.readVarInt());
+            calls[index] =
+                    new Operation.Call(requireNonNull(planId), parameters, offset, length, rows, isPartial, shardKey);
         }
         return Arrays.asList(calls);
     }
@@ -82,6 +84,14 @@ public final class RequestBatchReader extends BatchReader<Operation> {
                 : IntStream.range(0, lockCount)
                         .<LockId>mapToObj(_ -> new LockId.Rows(clientId, input.readVarLong()))
                         .toList();
-        return new StatementOptions(timestamp, timeZone, waitTimeoutMillis, lockTimeoutMillis, sharedLocks);
+        int partCount = input.readVarInt();
+        List<StatementOptions.OpenPart> parentParts = partCount == 0
+                ? List.of()
+                : IntStream.range(0, partCount)
+                        .mapToObj(_ -> new StatementOptions.OpenPart(
+                                input.readVarInt(), input.readVarLong(), input.readVarInt()))
+                        .toList();
+        return new StatementOptions(
+                timestamp, timeZone, waitTimeoutMillis, lockTimeoutMillis, sharedLocks, parentParts);
     }
 }

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * request  shard id, term, sequence, sequence - lowest pending sequence, known index, voter term, kind (1), [execute]
  * kind     {@link Operation.Mode#code}, or {@link #OTHER_OPERATION} for the batch's next operation
  * execute  transaction id, kept statement count + 1, count, shard key*, count, call*, count, plan*, options, [scope]
- * call     flags (1), [plan id (16)], parameters, [rows]
- * options  timestamp (8), has time zone (1), [time zone], wait timeout, lock timeout, count, shared lock*
+ * call     flags (1), [plan id (16)], parameters, [rows], [shard key]
+ * options  timestamp (8), has time zone (1), [time zone], wait timeout, lock timeout, count, shared lock*, count, parent part*
  * scope    in a commit: is present (1), [{@link CommitScope}]
  * </pre>
  */
@@ -31,6 +31,7 @@ final class RequestBatchWriter extends BatchWriter<Operation> {
 
     static final int HAS_ROWS = 2;
     static final int IS_PARTIAL = 4;
+    static final int HAS_SHARD_KEY = 8;
 
     private static final int MAX_SENT_PLAN_COUNT = 1024;
 
@@ -94,7 +95,8 @@ final class RequestBatchWriter extends BatchWriter<Operation> {
             boolean changesPlan = !planId.equals(previousPlanId);
             output.writeByte((changesPlan ? HAS_PLAN_ID : 0)
                     | (statement.rows() == null ? 0 : HAS_ROWS)
-                    | (statement.isPartial() ? IS_PARTIAL : 0));
+                    | (statement.isPartial() ? IS_PARTIAL : 0)
+                    | (statement.shardKey() == null ? 0 : HAS_SHARD_KEY));
             if (changesPlan) {
                 output.writeLong(planId.getMostSignificantBits());
                 output.writeLong(planId.getLeastSignificantBits());
@@ -104,6 +106,9 @@ final class RequestBatchWriter extends BatchWriter<Operation> {
             writeArray(statement.parameters());
             if (statement.rows() != null) {
                 writeArray(statement.rows());
+            }
+            if (statement.shardKey() != null) {
+                writeArray(statement.shardKey());
             }
         }
         return hasNewPlan;
@@ -130,6 +135,13 @@ final class RequestBatchWriter extends BatchWriter<Operation> {
         for (int index = 0; index < sharedLocks.size(); index++) {
             output.writeVarLong(((LockId.Rows) sharedLocks.get(index)).transactionId());
         }
+        List<StatementOptions.OpenPart> parentParts = options.parentParts();
+        output.writeVarInt(parentParts.size());
+        for (int index = 0; index < parentParts.size(); index++) {
+            output.writeVarInt(parentParts.get(index).shardId());
+            output.writeVarLong(parentParts.get(index).transactionId());
+            output.writeVarInt(parentParts.get(index).statementCount());
+        }
     }
 
     private void writeArrays(List<byte[]> arrays) {
@@ -150,6 +162,7 @@ final class RequestBatchWriter extends BatchWriter<Operation> {
     private static long estimateBytes(Operation operation) {
         return switch (operation) {
             case Operation.FindRows find -> sumLengths(find.storageKeys());
+            case Operation.FindUncommittedRows find -> sumLengths(find.storageKeys());
             case Operation.ReadPosition(List<byte[]> keys) when keys != null -> sumLengths(keys);
             case Operation.AssignGlobalId assignment -> sumLengths(assignment.shardKeys());
             case Operation.RenewLeases renewal -> (long) Long.BYTES * renewal.transactionIds().length;

@@ -26,7 +26,9 @@ final class ResponseBatchReader extends BatchReader<ShardResult> {
         }
         int shardId = input.readVarInt();
         long index = input.readVarLong();
-        return new ShardResult(shardId, index, kind == ResponseSender.COMMITTED, readStatements(), null);
+        long changeBytes = input.readVarLong();
+        return new ShardResult(
+                shardId, index, kind == ResponseSender.COMMITTED, readStatements(), null, null, changeBytes);
     }
 
     private List<StatementResult> readStatements() {

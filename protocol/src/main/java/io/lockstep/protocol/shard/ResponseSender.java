@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Sends the responses of one lane's leaders, in one batch per client and loop iteration. Numbers are varints.
  *
  * <pre>
- * response  term, sequence, kind (1), [shard id, index, count, (row count, packed rows)*]
+ * response  term, sequence, kind (1), [shard id, index, change bytes, count, (row count, packed rows)*]
  * </pre>
  */
 public final class ResponseSender {
@@ -63,6 +63,7 @@ public final class ResponseSender {
                 output.writeByte(result.committed() ? COMMITTED : NOT_COMMITTED);
                 output.writeVarInt(result.shardId());
                 output.writeVarLong(result.index());
+                output.writeVarLong(result.changeBytes());
                 output.writeVarInt(statements.size());
                 for (int index = 0; index < statements.size(); index++) {
                     output.writeVarLong(statements.get(index).rowCount());

@@ -77,7 +77,8 @@ public final class ShardClient {
         dispatcher.submit(shardId, operation, callback);
     }
 
-    LoopFuture<ShardResult> call(int shardId, Operation operation) {
+    /** Like {@link #submit(int, Operation, Consumer)}. */
+    public LoopFuture<ShardResult> call(int shardId, Operation operation) {
         LoopFuture<ShardResult> result = new LoopFuture<>();
         submit(shardId, operation, result::complete);
         return result;

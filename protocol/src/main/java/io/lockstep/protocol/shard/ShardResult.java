@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param committed whether the entry at {@code index} is this transaction's
  * @param statements the results of the statements that succeeded, so its size is the index of a failed one
  * @param blockers null unless the request is still queued for its locks; then the transactions that hold them
+ * @param changeBytes the size of the changes of a transaction that stays open after a successful request; otherwise 0
  */
 public record ShardResult(
         int shardId,
@@ -20,7 +21,15 @@ public record ShardResult(
         boolean committed,
         List<StatementResult> statements,
         @Nullable SqlError error,
-        @Nullable List<LockId> blockers) {
+        @Nullable List<LockId> blockers,
+        long changeBytes) {
+    public static final SqlError TRANSACTION_LOST = new SqlError(
+            SqlState.SERIALIZATION_FAILURE,
+            "the transaction was rolled back because its shard changed leader or lost contact with the node of its session");
+
+    public static final SqlError LOCK_TIMEOUT =
+            new SqlError(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+
     /** The statement did not run. Wait for the newer catalog, plan again and retry. */
     public static final SqlError STALE_PLAN =
             new SqlError(SqlState.SERIALIZATION_FAILURE, "the statement was planned before a concurrent schema change");
@@ -34,12 +43,12 @@ public record ShardResult(
 
     public ShardResult(
             int shardId, long index, boolean committed, List<StatementResult> statements, @Nullable SqlError error) {
-        this(shardId, index, committed, statements, error, null);
+        this(shardId, index, committed, statements, error, null, 0);
     }
 
     /** Nothing has run. The transaction keeps its position in the queue if the client repeats the request at once. */
     public static ShardResult ofLockWait(int shardId, List<LockId> blockers) {
-        return new ShardResult(shardId, 0, false, List.of(), LOCK_NOT_GRANTED, blockers);
+        return new ShardResult(shardId, 0, false, List.of(), LOCK_NOT_GRANTED, blockers, 0);
     }
 
     public static ShardResult ofError(int shardId, SqlError error) {

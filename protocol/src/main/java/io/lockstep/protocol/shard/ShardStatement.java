@@ -8,6 +8,7 @@ public class ShardStatement {
 
     protected ShardPlan plan;
     protected byte @Nullable [] rows;
+    private byte @Nullable [] shardKey;
     private final byte[] parameters;
     private final boolean isPartial;
 
@@ -37,6 +38,15 @@ public class ShardStatement {
 
     public final long countPackedBytes() {
         return (long) parameters.length + (rows == null ? 0 : rows.length);
+    }
+
+    /** Names the value that a query reads, in a transaction that has several. A write computes its own. */
+    public final void setShardKey(byte[] key) {
+        shardKey = key;
+    }
+
+    final byte @Nullable [] shardKey() {
+        return shardKey;
     }
 
     final byte[] parameters() {

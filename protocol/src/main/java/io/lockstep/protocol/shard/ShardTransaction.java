@@ -47,6 +47,7 @@ public final class ShardTransaction extends PendingRequest.Execute {
     private boolean lockAcquired;
     private boolean leased;
     private boolean finished;
+    private boolean hasPendingRollback;
 
     /** Whether its locks have passed to a prepare entry, whose {@link AtomicCommit} is still running. */
     private boolean isPrepared;
@@ -76,6 +77,7 @@ public final class ShardTransaction extends PendingRequest.Execute {
         lockAcquired = false;
         finished = false;
         lastCommitResult = null;
+        hasPendingRollback = false;
     }
 
     public int shardId() {
@@ -109,6 +111,10 @@ public final class ShardTransaction extends PendingRequest.Execute {
         return statementCount;
     }
 
+    public StatementOptions.OpenPart toOpenPart() {
+        return new StatementOptions.OpenPart(shardId, transactionId, statementCount);
+    }
+
     /** Returns whether a request has run under the lock, and the transaction has not ended since. */
     public boolean holdsLock() {
         return lockAcquired && !finished;
@@ -131,7 +137,13 @@ public final class ShardTransaction extends PendingRequest.Execute {
 
     /** Undoes all but the first {@code keptStatementCount} statements, as part of the next request. */
     public void rollbackTo(int keptStatementCount) {
+        hasPendingRollback |= keptStatementCount < statementCount;
         statementCount = Math.min(statementCount, keptStatementCount);
+    }
+
+    /** Returns whether the shard may still have statements that only the next request undoes. */
+    public boolean hasPendingRollback() {
+        return hasPendingRollback;
     }
 
     /** Releases the locks, unless the transaction has committed. A request that waits for a lock fails. */
@@ -159,6 +171,10 @@ public final class ShardTransaction extends PendingRequest.Execute {
     /** Extends the next commit requests to {@code joined}, which have no request in flight, and to other shards. */
     void setCommitScope(
             List<ShardTransaction> joined, @Nullable GlobalTransactionId globalId, List<PrepareId> prepares) {
+        checkState(
+                joined.stream().noneMatch(ShardTransaction::hasPendingRollback),
+                "a transaction that joins %s has a pending rollback",
+                transactionId);
         joinedTransactions = joined;
         lastCommitResult = null;
         scope = new CommitScope(
@@ -238,12 +254,13 @@ public final class ShardTransaction extends PendingRequest.Execute {
                         SqlState.CANNOT_CONNECT_NOW,
                         "shard " + shardId + " did not confirm its part of the transaction")
                 : result.error();
-        return new ShardResult(shardId, result.index(), false, result.statements(), error, result.blockers());
+        return new ShardResult(shardId, result.index(), false, result.statements(), error, result.blockers(), 0);
     }
 
     private void recordResult(ShardResult result) {
         blockers = List.of();
         statementCount += result.statements().size();
+        hasPendingRollback = result.error() != null;
         // An error with a log index, such as a duplicate key, was derived from the locked rows.
         lockAcquired |= result.error() == null || (result.index() > 0 && !result.isStalePlan());
         if (mode == Mode.COMMIT && scope != null) {

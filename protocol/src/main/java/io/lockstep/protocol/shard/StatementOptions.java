@@ -12,31 +12,40 @@ import org.jspecify.annotations.Nullable;
  * @param waitTimeoutMillis the limit for checking references on other shards and for a cut to cover them
  * @param lockTimeoutMillis the limit for acquiring the locks, or 0 for none
  * @param sharedLocks row locks that do not block the request, because its own session holds them without having written
+ * @param parentParts transactions of the same client whose inserted rows count as parents, because they commit together with the request
  */
 public record StatementOptions(
         long transactionTimestamp,
         @Nullable String timeZone,
         int waitTimeoutMillis,
         int lockTimeoutMillis,
-        @Nullable List<LockId> sharedLocks) {
+        @Nullable List<LockId> sharedLocks,
+        List<OpenPart> parentParts) {
+    /** The first {@code statementCount} statements of an open {@link ShardTransaction}. */
+    public record OpenPart(int shardId, long transactionId, int statementCount) {}
+
     public StatementOptions(
             long transactionTimestamp, @Nullable String timeZone, int waitTimeoutMillis, int lockTimeoutMillis) {
-        this(transactionTimestamp, timeZone, waitTimeoutMillis, lockTimeoutMillis, null);
+        this(transactionTimestamp, timeZone, waitTimeoutMillis, lockTimeoutMillis, null, List.of());
     }
 
     public StatementOptions withSharedLocks(List<LockId> locks) {
-        return new StatementOptions(transactionTimestamp, timeZone, waitTimeoutMillis, lockTimeoutMillis, locks);
+        return new StatementOptions(
+                transactionTimestamp, timeZone, waitTimeoutMillis, lockTimeoutMillis, locks, parentParts);
+    }
+
+    public StatementOptions withParentParts(List<OpenPart> parts) {
+        return new StatementOptions(
+                transactionTimestamp, timeZone, waitTimeoutMillis, lockTimeoutMillis, sharedLocks, parts);
+    }
+
+    public StatementOptions withLockTimeout(int timeoutMillis) {
+        return new StatementOptions(
+                transactionTimestamp, timeZone, waitTimeoutMillis, timeoutMillis, sharedLocks, parentParts);
     }
 
     /** Returns the options of a request that has already waited {@code elapsedMillis} for its locks. */
     StatementOptions subtractLockWait(long elapsedMillis) {
-        return lockTimeoutMillis == 0
-                ? this
-                : new StatementOptions(
-                        transactionTimestamp,
-                        timeZone,
-                        waitTimeoutMillis,
-                        (int) Math.max(1, lockTimeoutMillis - elapsedMillis),
-                        sharedLocks);
+        return lockTimeoutMillis == 0 ? this : withLockTimeout((int) Math.max(1, lockTimeoutMillis - elapsedMillis));
     }
 }

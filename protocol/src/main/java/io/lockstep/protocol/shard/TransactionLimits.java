@@ -14,6 +14,9 @@ public final class TransactionLimits {
     public static final String MEMORY_PREFIX = "the transaction needs more than ";
     public static final String TIME_PREFIX = "the expressions of a statement under one shard key value took more than ";
 
+    public static final String SIZE_HINT =
+            "Divide the transaction, or run a bulk statement as a transaction of its own after SET lockstep.atomicity = 'per_key'.";
+
     private TransactionLimits() {}
 
     /** Returns whether the writes that got {@code error} may succeed in several smaller transactions. */

@@ -39,7 +39,7 @@ final class QueryRunner implements CompiledPlan.Runner {
 
     @Override
     public void run(Operation.Call call, StatementContext context) {
-        context.selectFirstShardKey();
+        context.selectQueryShardKey(call.shardKey());
         long maxRowCount = RowCountClause.LIMIT.evaluate(limit, context);
         long[] rowNumber = {-RowCountClause.OFFSET.evaluate(offset, context)};
         if (maxRowCount == 0) {

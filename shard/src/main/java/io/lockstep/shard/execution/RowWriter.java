@@ -60,12 +60,14 @@ final class RowWriter {
         removeKey(table, row, true);
     }
 
-    /** Ends a call that is not the statement's last. Only the children whose parent may still follow stay unchecked. */
+    /** Ends a call that is not the statement's last. Only the children whose parent may still follow, here or on another shard, stay unchecked. */
     void suspendStatement() {
         DeferredActions actions = getActions();
         actions.removeIf(
                 actions.countBefore(execution.writeSet().getPartStart()),
-                index -> actions.getKind(index) == Kind.REQUIRE_PARENT && !isParentMissing(index));
+                index -> actions.getKind(index) == Kind.REQUIRE_PARENT
+                        && actions.getReference(index).isLocal()
+                        && !isParentMissing(index));
         execution.writeSet().suspendStatement();
     }
 

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one statement reads and returns, and the rows that it works on. A statement runs its plan once per row of
@@ -87,7 +88,16 @@ final class StatementContext extends PackedContext {
         return shardKey;
     }
 
-    void selectFirstShardKey() {
+    /** {@code key} is one of the request's shard keys, or null for the first. */
+    void selectQueryShardKey(byte @Nullable [] key) {
+        if (key == null) {
+            selectFirstShardKey();
+        } else {
+            setShardKey(key);
+        }
+    }
+
+    private void selectFirstShardKey() {
         setShardKey(execution.shardKeys().getFirst());
     }
 

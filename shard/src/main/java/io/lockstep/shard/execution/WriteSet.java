@@ -128,6 +128,14 @@ public final class WriteSet implements RowReader {
         return previous != null ? previous.startPosition() : getPartStart();
     }
 
+    /** Returns whether the first {@code keptStatementCount} statements have left a row under {@code key}. No run may be active. */
+    public boolean hasStoredRow(RowKey key, int keptStatementCount) {
+        long endPosition = keptStatementCount < statementCount()
+                ? statementStarts.getLong(keptStatementCount)
+                : changes.getEndPosition();
+        return changes.find(key, endPosition, change) != ChangeBuffer.NOT_FOUND && change.hasAfter();
+    }
+
     boolean hasWritten(RowKey key) {
         return findChange(key) != ChangeBuffer.NOT_FOUND;
     }

@@ -42,6 +42,7 @@ public final class ShardLeader {
     private final PrepareManager prepares;
     private final InDoubtReads inDoubtReads;
     private final OutcomeQueries outcomeQueries;
+    private final UncommittedParents uncommittedParents;
     private long activeRequestBytes;
 
     public ShardLeader(
@@ -57,6 +58,7 @@ public final class ShardLeader {
         this.prepares = new PrepareManager(services, state, log, locks);
         this.transactions = new TransactionManager(state.shardId(), services, log, locks, prepares, this::respond);
         this.inDoubtReads = new InDoubtReads(state.shardId(), prepares);
+        this.uncommittedParents = new UncommittedParents(state.shardId(), services, log, transactions);
         this.outcomeQueries = new OutcomeQueries(services.loop, group, state, log, transactions);
         responses.resume(term, group.lastPosition().index());
         services.leaderCount++;
@@ -256,6 +258,8 @@ public final class ShardLeader {
             }
             case Operation.QueryOutcome query ->
                 outcomeQueries.answerQuery(request, query, result -> respond(request, result));
+            case Operation.FindUncommittedRows find ->
+                uncommittedParents.findRows(find, result -> respond(request, result));
             case Operation.ReadPosition _ -> confirmAndRespond(request, List.of());
             case Operation.FindRows find -> findRows(request, find);
             case Operation.ListKeys list -> listKeys(request, list);

@@ -39,9 +39,6 @@ final class TransactionManager {
     private static final long DRAIN_RETRY_DELAY_NANOS = SECONDS.toNanos(5);
     private static final long DRAIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
     private static final long DRAIN_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
-    static final SqlError TRANSACTION_LOST = new SqlError(
-            SqlState.SERIALIZATION_FAILURE,
-            "the transaction was rolled back because its shard changed leader or lost contact with the node of its session");
 
     private static final LockId.Rows READ_ID = new LockId.Rows(0, 0);
 
@@ -88,7 +85,7 @@ final class TransactionManager {
             transaction = new Transaction(id, services.takeWriteSet());
             new TransactionStep(stepContext, request, operation, plans, transaction).start();
         } else if (transaction == null || transaction.runningStep != null) {
-            responder.accept(request, ShardResult.ofError(shardId, TRANSACTION_LOST));
+            responder.accept(request, ShardResult.ofError(shardId, ShardResult.TRANSACTION_LOST));
         } else {
             transaction.writeSet.rollbackTo(Math.max(0, operation.keptStatementCount()));
             new TransactionStep(stepContext, request, operation, plans, transaction).start();
@@ -133,7 +130,9 @@ final class TransactionManager {
             transaction.adoptSchema(adoption);
         }
         responder.accept(
-                request, new ShardResult(shardId, 0, false, List.of(), transaction == null ? TRANSACTION_LOST : null));
+                request,
+                new ShardResult(
+                        shardId, 0, false, List.of(), transaction == null ? ShardResult.TRANSACTION_LOST : null));
     }
 
     void attachSchemaChanges(ActiveRequest request, Operation.AttachSchemaChanges attachment) {
@@ -142,20 +141,22 @@ final class TransactionManager {
             transaction.schemaOwnerId = attachment.ownerId();
         }
         responder.accept(
-                request, new ShardResult(shardId, 0, false, List.of(), transaction == null ? TRANSACTION_LOST : null));
+                request,
+                new ShardResult(
+                        shardId, 0, false, List.of(), transaction == null ? ShardResult.TRANSACTION_LOST : null));
     }
 
     /** Aborts the open transaction to which the schema changes of {@code ownerId} are attached, if there is one. */
     void abortSchemaTransaction(UUID ownerId) {
         List.copyOf(openTransactions.values()).stream()
                 .filter(transaction -> ownerId.equals(transaction.schemaOwnerId))
-                .forEach(transaction -> abort(transaction, TRANSACTION_LOST));
+                .forEach(transaction -> abort(transaction, ShardResult.TRANSACTION_LOST));
     }
 
     void assignGlobalId(ActiveRequest request, Operation.AssignGlobalId assignment) {
         Transaction transaction = findTransaction(request, assignment.transactionId());
         if (transaction == null && assignment.isOpen()) {
-            responder.accept(request, ShardResult.ofError(shardId, TRANSACTION_LOST));
+            responder.accept(request, ShardResult.ofError(shardId, ShardResult.TRANSACTION_LOST));
             return;
         }
         if (transaction == null && deferredStarts != null) {
@@ -237,6 +238,11 @@ final class TransactionManager {
             }
         }
         locks.onTick();
+    }
+
+    @Nullable
+    Transaction findTransaction(LockId.Rows id) {
+        return openTransactions.get(id);
     }
 
     private @Nullable Transaction findTransaction(ActiveRequest request, long transactionId) {

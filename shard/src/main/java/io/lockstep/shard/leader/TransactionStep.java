@@ -25,6 +25,7 @@ import io.lockstep.shard.state.CommitRecord;
 import io.lockstep.shard.state.PrepareRecord;
 import io.lockstep.shard.state.RequestRecord;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import java.util.List;
@@ -50,8 +51,6 @@ final class TransactionStep {
             "more than " + MAX_LOCK_WAITERS + " transactions wait for this shard key value");
     private static final SqlError DISK_FULL = new SqlError(
             SqlState.INSUFFICIENT_RESOURCES, "the shard's disk is full; free space with DELETE, TRUNCATE or DROP");
-    private static final SqlError LOCK_TIMEOUT =
-            new SqlError(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
 
     /** What the steps of one leader share. */
     record Context(
@@ -73,6 +72,7 @@ final class TransactionStep {
     private List<Transaction> joinedTransactions = List.of();
 
     private Cancellable lockTimer = Cancellable.NONE;
+    private boolean isExecuting;
 
     TransactionStep(
             Context context,
@@ -103,7 +103,7 @@ final class TransactionStep {
         } else {
             long timeoutNanos = MILLISECONDS.toNanos(operation.options().lockTimeoutMillis());
             lockTimer = timeoutNanos > 0 && timeoutNanos <= ShardTransaction.LOCK_POLL_INTERVAL_NANOS
-                    ? context.services.loop.schedule(timeoutNanos, () -> failLockWait(LOCK_TIMEOUT))
+                    ? context.services.loop.schedule(timeoutNanos, () -> failLockWait(ShardResult.LOCK_TIMEOUT))
                     : context.services.loop.schedule(ShardTransaction.LOCK_POLL_INTERVAL_NANOS, this::reportBlockers);
         }
     }
@@ -183,7 +183,7 @@ final class TransactionStep {
     private void runStatements() {
         lockTimer.cancel();
         if (operation.scope() != null && !tryJoinTransactions(operation.scope())) {
-            abort(TransactionManager.TRANSACTION_LOST);
+            abort(ShardResult.TRANSACTION_LOST);
             return;
         }
 
@@ -217,7 +217,13 @@ final class TransactionStep {
         }
     }
 
+    /** Returns whether another thread may be changing the write set. */
+    boolean isExecuting() {
+        return isExecuting;
+    }
+
     private void startFirstRun(Execution execution) {
+        isExecuting = true;
         if (!request.isLarge() && !transaction.writeSet.hasOpenStatement() && context.log.tryReadOnLoop(execution)) {
             onFirstRunEnded(execution);
             return;
@@ -249,7 +255,28 @@ final class TransactionStep {
     }
 
     private void checkReferences(Execution execution) {
+        isExecuting = false;
         List<RemoteReference> unknown = context.services.references.listUnknown(execution.remoteReferences());
+        if (unknown.isEmpty() || operation.options().parentParts().isEmpty()) {
+            checkCommittedParents(execution, unknown);
+            return;
+        }
+        acquireDeferredLocks();
+        UncommittedParents.removeFound(
+                        context.services.otherShards,
+                        request.message.clientId(),
+                        operation.options().parentParts(),
+                        unknown)
+                .addCallbacks(remaining -> checkCommittedParents(execution, remaining), failure -> {
+                    execution.failAt(unknown.getFirst().statementIndex(), SqlException.convertFailure(failure));
+                    checkSchema(execution);
+                });
+    }
+
+    private void checkCommittedParents(Execution execution, List<RemoteReference> unknown) {
+        if (isAborted()) {
+            return;
+        }
         if (unknown.isEmpty()) {
             checkSchema(execution);
             return;
@@ -342,8 +369,11 @@ final class TransactionStep {
         if (commits && (!transaction.writeSet.isEmpty() || prefix != null)) {
             var _ = propose(prefix, results);
         } else {
+            long changeBytes = keepsChanges && error == null ? transaction.writeSet.sizeBytes() : 0;
             context.log.confirm(
-                    request, index -> respond(new ShardResult(context.shardId, index, false, results, error)));
+                    request,
+                    index ->
+                            respond(new ShardResult(context.shardId, index, false, results, error, null, changeBytes)));
         }
         if (commits || operation.mode() == Mode.READ) {
             context.services.recycleWriteSet(transaction.writeSet);

@@ -23,46 +23,6 @@ public record UndoRecord(List<Integer> changedIds, Catalog originals) {
         return original == null ? changedIds.contains(table.id()) : original.storageId() != table.storageId();
     }
 
-    /** Returns whether {@code table} accepts rows that the undo would keep, although they violate the restored definition. */
-    public boolean restoresConstraints(Table table) {
-        Table original = originals.findTable(table.id());
-        return original != null && !discardsRows(table) && !CatalogUndo.isExtension(original, table);
-    }
-
-    /** Returns whether the undo leaves no trace of an update of {@code columns} in {@code table}. Dropped columns keep their values. */
-    public boolean discardsUpdate(Table table, List<Integer> columns) {
-        Table original = originals.getTable(table.id());
-        return original.getVisibleColumns().stream()
-                .noneMatch(column -> columns.contains(column)
-                        || !original.columns()
-                                .get(column)
-                                .type()
-                                .equals(table.columns().get(column).type()));
-    }
-
-    /** Returns whether the undo restores rows or columns that {@code catalog} has dropped. */
-    public boolean restoresData(Catalog catalog) {
-        return CatalogUndo.discardsData(originals, catalog.retainRelations(changedIds));
-    }
-
-    /** Returns whether the undo restores a table, view, index or sequence that {@code catalog} has dropped. */
-    public boolean restoresRelations(Catalog catalog) {
-        return originals.listDefinitions().stream().anyMatch(original -> catalog.findRelation(original.id()) == null);
-    }
-
-    /** Returns the tables in which a deletion would miss rows, index entries or constraints that the undo restores. */
-    public Set<Integer> listRestoredParentIds(Catalog catalog) {
-        Catalog restored = catalog.withDefinitions(originals.listDefinitions());
-        Set<Integer> ids = new TreeSet<>();
-        for (Table original : originals.tables()) {
-            Table changed = catalog.findTable(original.id());
-            if (changed == null || !CatalogUndo.isExtension(original, changed)) {
-                ids.addAll(CatalogUndo.listSelfAndAncestorIds(restored, original.id(), _ -> true));
-            }
-        }
-        return ids;
-    }
-
     /** Returns whether a scan of {@code columns} of {@code table} could have been bound differently before the changes. */
     boolean changesColumns(Table table, List<Integer> columns) {
         Table original = originals.findTable(table.id());

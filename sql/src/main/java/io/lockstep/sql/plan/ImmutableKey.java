@@ -14,9 +14,9 @@ import java.util.List;
  */
 public record ImmutableKey(List<Integer> columns, SqlError error) {
     public static final SqlError SHARD_KEY_CHANGE = SqlException.createSecondShardKeyError()
-            .withHint("To change a shard key, SET lockstep.atomicity = 'per_key' and use UPDATE ... WHERE key = value"
-                    + " on a table that no foreign key references. Otherwise insert the new row, then delete"
-                    + " the old one in a second transaction.")
+            .withHint(
+                    "To change a shard key, use UPDATE ... WHERE key = value on a table that no foreign key references,"
+                            + " with a lockstep.atomicity other than 'single_key'. Otherwise insert the new row and delete the old one.")
             .error();
 
     public static ImmutableKey of(Catalog catalog, Table table) {

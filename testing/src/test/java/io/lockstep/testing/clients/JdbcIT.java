@@ -129,13 +129,13 @@ final class JdbcIT extends ClientTestBase {
     }
 
     @Test
-    void secondShardKeyKeepsPooledConnection() {
+    void failedInsertOfTwoKeysKeepsPooledConnection() {
         try (HikariDataSource pool = createPool(0)) {
             JdbcTemplate jdbc = new JdbcTemplate(pool);
             Long processId = jdbc.queryForObject("SELECT pg_backend_pid()", Long.class);
-            assertThatThrownBy(() -> jdbc.update("INSERT INTO customers VALUES (7, 'a'), (8, 'b')"))
+            assertThatThrownBy(() -> jdbc.update("INSERT INTO customers VALUES (7, 'a'), (8, 'b'), (8, 'c')"))
                     .cause()
-                    .hasFieldOrPropertyWithValue("SQLState", SqlState.INVALID_TRANSACTION_STATE);
+                    .hasFieldOrPropertyWithValue("SQLState", SqlState.UNIQUE_VIOLATION);
             assertThat(jdbc.queryForObject("SELECT pg_backend_pid()", Long.class))
                     .isEqualTo(processId);
         }

@@ -37,8 +37,7 @@ final class DdlWriter {
     void runDdlTransaction(DdlClient client) {
         Transaction transaction = history.startTransaction(id -> drawSteps(DDL_GROUPS, random.nextInt(1, 4), id));
         List<String> statements = drawStatements(client, transaction);
-        // Some orders of DDL and writes are refused.
-        client.allowErrors("25001");
+
         if (random.nextInt(6) == 0) {
             statements.add("SELECT 1 / 0");
             client.allowErrors("22012");

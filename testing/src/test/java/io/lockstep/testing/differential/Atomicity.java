@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 
 /** The values of {@code lockstep.atomicity}. */
 enum Atomicity {
+    TRANSACTION,
     SINGLE_KEY,
     PER_KEY;
 

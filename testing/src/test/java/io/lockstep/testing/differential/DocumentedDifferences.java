@@ -5,7 +5,6 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.testing.differential.RandomStatement.Write;
 import io.lockstep.testing.differential.ReferenceDatabase.RowWrite;
 import io.lockstep.testing.differential.Relation.ForeignKey;
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -21,21 +20,21 @@ import java.util.stream.Stream;
 final class DocumentedDifferences {
     private final Atomicity atomicity;
     private final int bulkRowCount;
+    private final boolean isBlock;
     private final Set<String> usedShardKeys = new HashSet<>();
     private final Set<String> writtenTables = new HashSet<>();
-    private final Set<String> moveSources = new HashSet<>();
-    private final Set<String> moveDestinations = new HashSet<>();
+
     private final Set<SchemaChange.Kind> schemaChanges = EnumSet.noneOf(SchemaChange.Kind.class);
     private Locks locks = new Locks(Set.of(), Set.of());
     private boolean hasRowAccessAfterSchemaChange;
     private boolean hasBulkWrite;
     private boolean hasUnknownRows;
-    private boolean hasSchemaChangeAfterWrite;
 
     /** The shard key values that the transaction certainly locks, and those that it may lock. */
     record Locks(Set<String> certain, Set<String> possible) {}
 
-    DocumentedDifferences(Atomicity atomicity, int bulkRowCount) {
+    DocumentedDifferences(Atomicity atomicity, int bulkRowCount, boolean isBlock) {
+        this.isBlock = isBlock;
         this.atomicity = atomicity;
         this.bulkRowCount = bulkRowCount;
     }
@@ -55,24 +54,20 @@ final class DocumentedDifferences {
             keys.addAll(write.namedShardKeys());
             writtenTables.add(write.table().name());
         }
-        for (RowWrite row : rows) {
-            if (row.getShardKeys().size() > 1) {
-                moveSources.add(row.oldRow().get("k0").asText());
-                moveDestinations.add(row.newRow().get("k0").asText());
-            }
-        }
+
         usedShardKeys.addAll(keys);
         locks = new Locks(certain, Set.copyOf(Sets.union(locks.possible, keys)));
         boolean returnsRows =
                 statement.writes().size() == 1 && statement.request().template().contains(" RETURNING ");
         hasBulkWrite |= atomicity == Atomicity.PER_KEY
+                && !isBlock
+                && statement.writes().size() == 1
                 && !returnsRows
                 && (!isComplete || Math.max(rows.size(), keys.size()) >= bulkRowCount);
     }
 
     void recordSchemaChange(SchemaChange change) {
         schemaChanges.add(change.kind());
-        hasSchemaChangeAfterWrite |= hasWrites();
     }
 
     Locks getLocks() {
@@ -99,25 +94,12 @@ final class DocumentedDifferences {
         return atomicity == Atomicity.SINGLE_KEY && locks.certain.size() > 1;
     }
 
-    /** Returns whether rows may have committed before the end of the transaction. */
-    private boolean allowsEarlyCommit() {
-        return hasBulkWrite || (atomicity == Atomicity.PER_KEY && hasSchemaChangeAfterWrite);
-    }
-
-    /** Returns whether a partial commit consists of whole shard key values, which PostgreSQL can write without the others. */
-    boolean isRepeatableByShardKey() {
-        return !allowsEarlyCommit() && !hasUnknownRows;
-    }
-
     boolean mayHaveLostSavepoints() {
-        return allowsEarlyCommit() || hasRowAccessAfterSchemaChange;
+        return hasRowAccessAfterSchemaChange;
     }
 
-    boolean allowsPartialCommit(boolean hasAttemptedCommit) {
-        return allowsEarlyCommit()
-                || (hasAttemptedCommit
-                        && atomicity == Atomicity.PER_KEY
-                        && (hasUnknownRows || usedShardKeys.size() > 1));
+    boolean allowsPartialCommit() {
+        return hasBulkWrite;
     }
 
     /** Returns the manual's reason to refuse {@code statement} with {@code sqlState}. */
@@ -127,23 +109,15 @@ final class DocumentedDifferences {
         }
         return switch (sqlState) {
             case SqlState.INVALID_TRANSACTION_STATE ->
-                atomicity == Atomicity.SINGLE_KEY
-                        ? giveReasonIf(hasUnknownRows || locks.possible.size() > 1, "second shard key value")
-                        : giveReasonIf(
-                                !Collections.disjoint(moveSources, moveDestinations),
-                                "rows move both to and from a value");
+                giveReasonIf(
+                        atomicity == Atomicity.SINGLE_KEY && (hasUnknownRows || locks.possible.size() > 1),
+                        "second shard key value");
             case SqlState.FOREIGN_KEY_VIOLATION ->
                 giveReasonIf(
-                        atomicity == Atomicity.PER_KEY
-                                && statement.writes().stream().anyMatch(this::hasUncommittedParent),
-                        "uncommitted parent under another value");
-
+                        hasBulkWrite && statement.writes().stream().anyMatch(this::hasUncommittedParent),
+                        "parent in another batch of a bulk write");
             case SqlState.ACTIVE_SQL_TRANSACTION ->
-                giveReasonIf(
-                        schemaChanges.contains(SchemaChange.Kind.IRREVERSIBLE)
-                                || (atomicity == Atomicity.SINGLE_KEY && hasSchemaChangeAfterWrite)
-                                || (schemaChanges.contains(SchemaChange.Kind.PROVISIONAL) && allowsEarlyCommit()),
-                        "row access after DDL");
+                giveReasonIf(schemaChanges.contains(SchemaChange.Kind.IRREVERSIBLE), "row access after DDL");
             default -> Optional.empty();
         };
     }

@@ -55,9 +55,7 @@ record Outcome(List<Result> results, String sqlState, List<String> messages) {
 
     /** Returns whether an error or a warning says that rows stay committed although their transaction does not. */
     boolean reportsPartialCommit() {
-        return messages.stream()
-                .anyMatch(message -> message.contains("(already committed: ")
-                        || message.contains("rows of this transaction stay committed"));
+        return messages.stream().anyMatch(message -> message.contains("(already committed: "));
     }
 
     /** Returns the parts that must be equal on both servers. */

@@ -25,7 +25,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Draws the transactions of one seed and runs them through a {@link StatementComparator}, tracking their DDL. */
 final class RandomTransactions {
@@ -56,7 +55,6 @@ final class RandomTransactions {
     private Contents contents = Contents.EMPTY;
     private String shardKey = "";
     private String preferredTableName = "";
-    private @Nullable Request onlyWrite;
 
     RandomTransactions(Choices choices, String prefix, Atomicity atomicity, boolean supportsParameters) {
         this.choices = choices;
@@ -67,12 +65,6 @@ final class RandomTransactions {
 
     SchemaHistory getHistory() {
         return history;
-    }
-
-    /** Returns the last transaction if it was a single write outside a block. */
-    @Nullable
-    Request getOnlyWrite() {
-        return onlyWrite;
     }
 
     void createSchema(StatementComparator comparator) throws SQLException {
@@ -104,7 +96,7 @@ final class RandomTransactions {
     /** Runs one transaction on relations that hold {@code currentContents}. */
     void runTransaction(StatementComparator comparator, Contents currentContents) throws SQLException {
         contents = currentContents;
-        onlyWrite = null;
+
         Relation table = choices.drawElement(history.schema.tables());
         preferredTableName = table.name();
         shardKey = drawShardKey(table);
@@ -113,9 +105,7 @@ final class RandomTransactions {
         if (percentile < 40) {
             comparator.compareStatement(drawStatement(drawReadShape(true)), choices.drawBoolean(0.5));
         } else if (percentile < 78) {
-            RandomStatement write = drawStatement(drawWriteShape(true));
-            onlyWrite = write.request();
-            comparator.compareStatement(write, choices.drawBoolean(0.5));
+            comparator.compareStatement(drawStatement(drawWriteShape(true)), choices.drawBoolean(0.5));
         } else if (percentile < 82) {
             comparator.compareStatement(drawBatch(), false);
         } else if (percentile < 85) {
@@ -227,7 +217,7 @@ final class RandomTransactions {
     }
 
     private RandomStatement drawStatement(StatementShape shape) {
-        if (choices.drawBoolean(atomicity == Atomicity.PER_KEY ? 0.3 : 0.02)) {
+        if (choices.drawBoolean(atomicity == Atomicity.SINGLE_KEY ? 0.02 : 0.3)) {
             shardKey = drawShardKey(drawTable());
         }
         return shape.drawStatement(history.schema, new RandomValues(choices, contents, shardKey));

@@ -73,14 +73,6 @@ record ReferenceDatabase(StatementClient client) {
         return executeAndRollBack(request, isInBlock, "{}");
     }
 
-    /** Commits the part of {@code request} that writes under {@code shardKeys}, which must succeed. */
-    void commitShardKeys(Request request, Set<String> shardKeys) throws SQLException {
-        client.execute("BEGIN").requireSuccess();
-        setWrittenKeys(RandomValues.formatArray(List.copyOf(shardKeys)));
-        client.execute(request).requireSuccess();
-        client.execute("COMMIT").requireSuccess();
-    }
-
     /** Replaces the rows of {@code tables}, which also checks {@code contents} against all constraints. */
     void replaceContents(List<Relation> tables, Contents contents) throws SQLException {
         for (Relation table : tables.reversed()) {

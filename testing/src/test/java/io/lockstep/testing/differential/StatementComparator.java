@@ -32,7 +32,7 @@ final class StatementComparator {
         this.atomicity = atomicity;
         this.environment = environment;
         counts = environment.counts();
-        differences = new DocumentedDifferences(atomicity, environment.tuning().autocommitBufferRows());
+        differences = new DocumentedDifferences(atomicity, environment.tuning().autocommitBufferRows(), false);
     }
 
     DocumentedDifferences getDifferences() {
@@ -49,7 +49,7 @@ final class StatementComparator {
     }
 
     void beginBlock(String sql) throws SQLException {
-        differences = new DocumentedDifferences(atomicity, environment.tuning().blockBufferRows());
+        differences = new DocumentedDifferences(atomicity, environment.tuning().blockBufferRows(), true);
         isInBlock = true;
         assertThat(compareControl(StatementForm.TRANSACTION_CONTROL, sql)).isTrue();
     }
@@ -61,7 +61,7 @@ final class StatementComparator {
                 && differences.mayHaveLostSavepoints();
         if (hasLostSavepoint || isSchemaConflict(actual)) {
             counts.recordOutcome("refused with " + actual.sqlState() + ": "
-                    + (hasLostSavepoint ? "savepoint before an early commit or applied DDL" : "concurrent DDL"));
+                    + (hasLostSavepoint ? "savepoint before applied DDL" : "concurrent DDL"));
             postgres.failBlock();
             if (sql.equals("COMMIT")) {
                 postgres.client().execute("ROLLBACK").requireSuccess();
@@ -69,7 +69,7 @@ final class StatementComparator {
         } else {
             assertEqual(actual, postgres.client().execute(sql), false);
         }
-        checkPartialCommit(actual, sql.equals("COMMIT"));
+        checkPartialCommit(actual);
         return actual.isSuccess();
     }
 
@@ -77,7 +77,7 @@ final class StatementComparator {
         Outcome actual =
                 executeOnLockstep(isInBlock ? StatementForm.DDL_IN_BLOCK : StatementForm.DDL, Request.of(change.sql()));
         differences.recordSchemaChange(change);
-        checkPartialCommit(actual, false);
+        checkPartialCommit(actual);
         if (isSchemaConflict(actual)) {
             postgres.failBlock();
             return BlockState.FAILED;
@@ -95,7 +95,7 @@ final class StatementComparator {
             if (!isSchemaConflict(commit)) {
                 assertEqual(commit, expected, false);
             }
-            checkPartialCommit(commit, false);
+            checkPartialCommit(commit);
             postgres.client().execute("ROLLBACK").requireSuccess();
             return BlockState.ENDED;
         }
@@ -125,7 +125,7 @@ final class StatementComparator {
 
     /** Sends {@code pipeline} between BEGIN and COMMIT as one request. */
     void comparePipelinedBlock(RandomStatement pipeline) throws SQLException {
-        differences = new DocumentedDifferences(atomicity, environment.tuning().blockBufferRows());
+        differences = new DocumentedDifferences(atomicity, environment.tuning().blockBufferRows(), true);
         Request block = pipeline.request().wrapInBlock();
         Outcome actual = executeOnLockstep(pipeline.form(), block);
         compareWithPostgres(pipeline, block, actual);
@@ -160,7 +160,7 @@ final class StatementComparator {
             return;
         }
         compareFailure(statement, actual);
-        checkPartialCommit(actual, !isInBlock);
+        checkPartialCommit(actual);
         if (isInBlock) {
             postgres.failBlock();
         }
@@ -192,22 +192,16 @@ final class StatementComparator {
 
     /** A block with DDL may fail if another session creates or truncates any relation. */
     private boolean isSchemaConflict(Outcome actual) {
-        // After an early commit, 08007 replaces the codes that promise that nothing was written.
-        boolean followsEarlyCommit = actual.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN)
-                && actual.messages()
-                        .getLast()
-                        .matches(
-                                "(?s).*the schema was changed concurrently \\(already committed: earlier (writes|schema changes) of this transaction\\)"
-                                        + "\\s+Hint: Nothing else has committed.*");
+
         return environment.isConcurrent()
                 && isInBlock
                 && differences.hasSchemaChanges()
-                && (actual.sqlState().equals(SqlState.SERIALIZATION_FAILURE) || followsEarlyCommit);
+                && actual.sqlState().equals(SqlState.SERIALIZATION_FAILURE);
     }
 
-    private void checkPartialCommit(Outcome actual, boolean hasAttemptedCommit) {
+    private void checkPartialCommit(Outcome actual) {
         if (actual.reportsPartialCommit()) {
-            assertThat(differences.allowsPartialCommit(hasAttemptedCommit))
+            assertThat(differences.allowsPartialCommit())
                     .as("the manual allows the partial commit %s", actual.messages())
                     .isTrue();
             hasPartialCommit = true;

@@ -41,7 +41,7 @@ final class StatementRun implements AutoCloseable {
         this.environment = environment;
         Choices choices = new Choices(seed);
         StatementClient.Kind kind = selectRoundRobin(StatementClient.Kind.values(), seed);
-        atomicity = selectRoundRobin(Atomicity.values(), seed);
+        atomicity = selectRoundRobin(Atomicity.values(), seed + seed / StatementClient.Kind.values().length);
         prefix = "s" + seed + "_";
         description = "seed %d, %s, %s".formatted(seed, kind, environment.tuning());
 
@@ -149,14 +149,8 @@ final class StatementRun implements AutoCloseable {
         assertThat(changedKeys)
                 .as("shard key values that a partial commit changed")
                 .allMatch(differences::mayHaveWrittenUnder);
-        Request write = transactions.getOnlyWrite();
-        if (write != null && differences.isRepeatableByShardKey()) {
-            environment.counts().recordOutcome("partial commit, compared for each shard key value");
-            postgres.commitShardKeys(write, changedKeys);
-        } else {
-            environment.counts().recordOutcome("partial commit, checked against the constraints");
-            postgres.replaceContents(transactions.getHistory().schema().tables(), tables);
-        }
+        environment.counts().recordOutcome("partial commit, checked against the constraints");
+        postgres.replaceContents(transactions.getHistory().schema().tables(), tables);
     }
 
     private static void assertSameRows(String subject, Contents actual, Contents expected) {

@@ -84,15 +84,13 @@ class ViewScenariosIT {
     }
 
     @Test
-    void refusedUpdateOfTheShardKeyLeavesTheViewUnchanged() throws SQLException {
+    void updateOfTheShardKeyMovesTheViewRow() throws SQLException {
         execute("DROP TABLE o");
         execute("CREATE TABLE o (id bigint PRIMARY KEY, pid bigint, qty int)");
         createView("SELECT id, qty FROM o");
         execute("INSERT INTO o VALUES (1,7,3)");
-        assertThatThrownBy(() -> execute("UPDATE o SET id = 2 WHERE id = 1"))
-                .isInstanceOfSatisfying(
-                        SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("25000"));
-        assertThat(readView(connection)).isEqualTo("(1,3)");
+        execute("UPDATE o SET id = 2 WHERE id = 1");
+        assertThat(readView(connection)).isEqualTo("(2,3)");
     }
 
     @ParameterizedTest

@@ -157,24 +157,20 @@ class DriverSessionIT {
 
     @ParameterizedTest
     @ValueSource(strings = {"logServerErrorDetail=true", "logServerErrorDetail=false"})
-    void definiteErrorAfterAnEarlyCommitKeepsTheConnection(String property) throws Exception {
+    void definiteErrorAfterAPartialBulkWriteKeepsTheConnection(String property) throws Exception {
         String table = "entries_" + ORDER_IDS.incrementAndGet();
         cluster.execute("CREATE TABLE " + table + " (k int PRIMARY KEY)");
-        try (Connection connection = connectWithProperty(property)) {
+        try (Connection connection = connectWithProperty(property);
+                SqlSession lockHolder = new SqlSession(cluster.connect(0))) {
             SqlSession session = new SqlSession(connection);
-            session.execute(
-                    "SET lockstep.atomicity = 'per_key'",
-                    "BEGIN",
-                    "INSERT INTO " + table + " VALUES (1)",
-                    "ALTER TABLE " + table + " ADD n int",
-                    "CREATE INDEX ON " + table + " (k, n)");
-            cluster.execute("CREATE TABLE " + table + "_other (k int PRIMARY KEY)");
+            lockHolder.execute("BEGIN", "INSERT INTO " + table + " VALUES (5000)");
+            session.execute("SET lockstep.atomicity = 'per_key'", "SET lock_timeout = '500ms'");
 
-            assertThatThrownBy(() -> session.execute("SELECT n FROM " + table + " WHERE k = 1"))
+            assertThatThrownBy(() -> session.execute("INSERT INTO " + table + " SELECT generate_series(1, 5000)"))
                     .hasFieldOrPropertyWithValue("SQLState", "08007");
 
-            session.execute("ROLLBACK");
-            assertThat(queryValue(connection, "SELECT count(*) FROM " + table)).isEqualTo("1");
+            assertThat(queryValue(connection, "SELECT count(*) > 0 FROM " + table))
+                    .isEqualTo("t");
         }
     }
 
@@ -263,9 +259,6 @@ class DriverSessionIT {
             String rowCount =
                     queryValue(connection, "SELECT count(*) FROM " + table + " WHERE k = " + batchSize % valueCount);
 
-            if (valueCount > 10_000) {
-                knownBug.expectFailure("but was: \"1\"");
-            }
             assertThat(rowCount).isEqualTo("0");
         }
     }
@@ -288,7 +281,7 @@ class DriverSessionIT {
 
     @ParameterizedTest
     @ValueSource(strings = {"simple", "extended"})
-    void perKeyBatchIsNotSentAgainAfterItsBulkWrite(String queryMode) throws Exception {
+    void perKeyBatchRunsEachLargeWriteOnce(String queryMode) throws Exception {
         String table = "counters_" + ORDER_IDS.incrementAndGet();
         cluster.execute("CREATE TABLE " + table + " (k int PRIMARY KEY, n int)");
         String increment = "INSERT INTO " + table
@@ -301,7 +294,9 @@ class DriverSessionIT {
                 batch.addBatch(increment.formatted(firstKey, firstKey + 39));
             }
 
-            assertThatThrownBy(batch::executeBatch).hasMessageContaining("already committed");
+            batch.executeBatch();
+
+            assertThat(queryValue(connection, "SELECT count(*) FROM " + table)).isEqualTo("17000");
             assertThat(queryValue(connection, "SELECT max(n) FROM " + table)).isEqualTo("1");
         }
     }

@@ -90,13 +90,14 @@ class MigrationIT extends TwoSessionFixture {
     }
 
     @Test
-    void onlyDdlThatAffectsAWrittenTableIsRefused() throws Exception {
+    void ddlMayFollowAWriteOfItsTable() throws Exception {
         first.execute(
                 "BEGIN",
                 "CREATE TABLE parents (id int PRIMARY KEY)",
                 "INSERT INTO parents VALUES (1)",
                 "CREATE TABLE children (id int PRIMARY KEY REFERENCES parents)");
-        first.assertFails("25001", "INSERT INTO children VALUES (1)");
+        first.execute("INSERT INTO children VALUES (1)");
+        first.assertFails("23503", "INSERT INTO children VALUES (2)");
 
         first.execute(
                 "ROLLBACK",
@@ -139,18 +140,16 @@ class MigrationIT extends TwoSessionFixture {
     }
 
     @Test
-    void rollbackWarnsAboutWhatStaysCommitted() throws Exception {
+    void rollbackLeavesNothingCommitted() throws Exception {
         try (java.sql.Statement statement = first.connection().createStatement()) {
-            // The second shard key value commits the first, whose row needs the constraint to be gone.
+
             first.execute("CREATE TABLE kept (id int PRIMARY KEY CHECK (id > 0))");
             assertThatThrownBy(() -> statement.execute(
                             "ALTER TABLE kept DROP CONSTRAINT kept_id_check; INSERT INTO kept VALUES (0);"
                                     + " CREATE SEQUENCE kept_ids; INSERT INTO kept VALUES (-1); SELECT 1 / 0"))
                     .hasMessageContaining("division by zero");
-            assertThat(statement.getWarnings().getMessage())
-                    .contains("schema changes of this transaction stay committed");
-            assertThat(first.query("DELETE FROM kept WHERE id = 0 RETURNING id"))
-                    .isEqualTo("0");
+            assertThat(first.query("TABLE kept")).isEmpty();
+            first.assertFails("23514", "INSERT INTO kept VALUES (0)");
 
             first.execute(
                     "SET lockstep.atomicity = 'per_key'",
@@ -159,8 +158,7 @@ class MigrationIT extends TwoSessionFixture {
                     "ALTER TABLE kept ADD level int",
                     "INSERT INTO kept VALUES (2, 2)");
             statement.execute("ROLLBACK");
-            assertThat(statement.getWarnings().getMessage()).contains("rows of this transaction stay committed");
-            assertThat(first.query("TABLE kept")).isEqualTo("1");
+            assertThat(first.query("TABLE kept")).isEmpty();
         }
     }
 

@@ -167,8 +167,9 @@ class SetupScriptIT extends TwoSessionFixture {
                 "TRUNCATE readings; DELETE FROM stations WHERE id = 1;",
                 "ALTER TABLE stations DROP name CASCADE; INSERT INTO stations VALUES (3);",
                 "DROP TABLE stations CASCADE; INSERT INTO readings VALUES (3, 1, 1);")) {
-            first.assertFails("25001", script + "CREATE SEQUENCE commits_early; INSERT INTO ledger VALUES (77)");
-            first.assertFails("22012", script + "CREATE SEQUENCE commits_early; SELECT 1/0");
+            first.assertFails(
+                    "22012", script + "CREATE SEQUENCE ledger_ids; INSERT INTO ledger VALUES (77); SELECT 1/0");
+            first.assertFails("22012", script + "CREATE SEQUENCE ledger_ids; SELECT 1/0");
         }
         assertOriginalState(first);
 

@@ -19,8 +19,7 @@ class ShardKeyUpdateIT extends TwoSessionFixture {
                 "CREATE TABLE items (owner bigint, dropped int NOT NULL, id int, note text, PRIMARY KEY (owner, id))",
                 bind("INSERT INTO items VALUES (@, 0, 1, 'a'), (@, 0, 2, NULL)"),
                 "ALTER TABLE items DROP COLUMN dropped",
-                "ALTER TABLE items ADD COLUMN quantity int DEFAULT 7",
-                "SET lockstep.atomicity = 'per_key'");
+                "ALTER TABLE items ADD COLUMN quantity int DEFAULT 7");
     }
 
     @Test
@@ -65,12 +64,14 @@ class ShardKeyUpdateIT extends TwoSessionFixture {
     }
 
     @Test
-    void rejectsChainedMovesAndReferencedTables() throws Exception {
+    void allowsChainedMovesButNotReferencedTablesOrSingleKey() throws Exception {
         first.assertFails("25000", bind("UPDATE accounts SET id = @ + 1 WHERE id = @"), "foreign key");
         first.execute("BEGIN", bind(MOVE_ROWS));
-        first.assertFails("25000", bind("UPDATE items SET owner = @ + 5 WHERE owner = @ + 1"));
-        first.execute("ROLLBACK", "RESET lockstep.atomicity");
-        first.assertFails("25000", bind(MOVE_ROWS), "per_key");
+        first.execute(bind("UPDATE items SET owner = @ + 5 WHERE owner = @ + 1"));
+        assertThat(first.query(bind("SELECT count(*) FROM items WHERE owner = @ + 5")))
+                .isEqualTo("1");
+        first.execute("ROLLBACK", "SET lockstep.atomicity = 'single_key'");
+        first.assertFails("25000", bind(MOVE_ROWS));
 
         assertThat(queryItems()).isEqualTo(ORIGINAL_ROWS);
     }

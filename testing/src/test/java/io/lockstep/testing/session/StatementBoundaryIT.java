@@ -30,7 +30,7 @@ class StatementBoundaryIT extends TwoSessionFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"single_key", "per_key"})
+    @ValueSource(strings = {"transaction", "single_key", "per_key"})
     void subqueriesDoNotSeeTheStatementsWrites(String atomicity) throws SQLException {
         String insert = "INSERT INTO cells SELECT 1, s FROM generate_series(1, 9000) s";
         first.execute(
@@ -47,7 +47,14 @@ class StatementBoundaryIT extends TwoSessionFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"single_key, 1, 4097", "single_key, 1, 8192", "per_key, 1, 20000", "per_key, 3, 10", "per_key, 3, 9000"
+    @CsvSource({
+        "transaction, 3, 10",
+        "transaction, 3, 9000",
+        "single_key, 1, 4097",
+        "single_key, 1, 8192",
+        "per_key, 1, 20000",
+        "per_key, 3, 10",
+        "per_key, 3, 9000"
     })
     void referenceChecksWaitForTheLastRow(String atomicity, int keyCount, int rowCount) throws SQLException {
         String rows = "(SELECT k, s FROM generate_series(1, %d) k, generate_series(1, %d) s ORDER BY s, k) g"

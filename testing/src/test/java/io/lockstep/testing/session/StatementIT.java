@@ -45,8 +45,7 @@ class StatementIT extends TwoSessionFixture {
                 .mapToObj(Integer::toString)
                 .collect(Collectors.joining("\n", "", "\nx\n"))
                 .getBytes(UTF_8);
-        assertThatThrownBy(() -> first.copyIn("COPY numbers FROM STDIN", data))
-                .hasMessageContaining("one shard key value");
+        assertThatThrownBy(() -> first.copyIn("COPY numbers FROM STDIN", data)).hasMessageContaining("line 200001");
         assertThat(first.query("SELECT count(*) FROM numbers")).isEqualTo("0");
 
         first.execute("SET lockstep.atomicity = 'per_key'");

@@ -33,8 +33,9 @@ class TransactionIT extends TwoSessionFixture {
     }
 
     @Test
-    void secondShardKeyValueWritesNothing() throws Exception {
-        first.assertFails("25000", bind("INSERT INTO accounts VALUES (@ + 1, 0), (@ + 2, 0)"), "per_key");
+    void secondShardKeyValueWritesNothingUnderSingleKey() throws Exception {
+        first.execute("SET lockstep.atomicity = 'single_key'");
+        first.assertFails("25000", bind("INSERT INTO accounts VALUES (@ + 1, 0), (@ + 2, 0)"), "lockstep.atomicity");
         first.execute("BEGIN", bind("DELETE FROM accounts WHERE id = @"));
         first.assertFails("25000", bind("INSERT INTO accounts VALUES (@ + 1, 0)"));
         first.execute("ROLLBACK");
@@ -162,20 +163,17 @@ class TransactionIT extends TwoSessionFixture {
     }
 
     @Test
-    void perKeyFailureSaysWhatWasCommitted() throws Exception {
+    void smallPerKeyWriteIsAtomic() throws Exception {
         first.execute(
                 "SET lockstep.atomicity = 'per_key'",
                 "BEGIN",
                 bind("INSERT INTO accounts VALUES (@ + 4, 0), (@ + 5, 0)"),
                 "ROLLBACK");
 
-        first.assertFails(
-                "23514",
-                bind("INSERT INTO accounts VALUES (@ + 1, 0), (@ + 2, -1), (@ + 3, 0)"),
-                "2 of 3 shard key values");
+        first.assertFails("23514", bind("INSERT INTO accounts VALUES (@ + 1, 0), (@ + 2, -1), (@ + 3, 0)"));
 
         assertThat(first.query(bind("SELECT id - @ FROM accounts WHERE id > @ ORDER BY id")))
-                .isEqualTo("1;3");
+                .isEmpty();
     }
 
     @Test
@@ -241,26 +239,29 @@ class TransactionIT extends TwoSessionFixture {
     }
 
     @Test
-    void writesOnBothSidesOfAnAlterTableAreRefusedAsNotRetryable() throws Exception {
+    void writesOnBothSidesOfAnAlterTableCommitTogether() throws Exception {
         first.execute(
                 "BEGIN",
                 bind("UPDATE accounts SET balance = 1 WHERE id = @"),
                 "ALTER TABLE accounts ADD COLUMN level int");
 
-        first.assertFails("25001", bind("UPDATE accounts SET level = 1 WHERE id = @"));
+        first.execute(bind("UPDATE accounts SET level = 2 WHERE id = @"), "COMMIT");
+
+        assertThat(first.query(bind("SELECT balance, level FROM accounts WHERE id = @")))
+                .isEqualTo("1,2");
+        first.execute("ALTER TABLE accounts DROP level");
     }
 
     @Test
-    void failureAfterABulkWriteSaysThatItStaysCommitted() throws Exception {
+    void failureAfterALargeWriteRollsItBack() throws Exception {
         first.execute("SET lockstep.atomicity = 'per_key'");
 
         first.assertFails(
                 "22012",
                 bind(
-                        "INSERT INTO accounts SELECT @ + n, 0 FROM generate_series(1, 300) n; SELECT 1 / (count(*) - 300) FROM accounts WHERE id > @"),
-                "already committed");
+                        "INSERT INTO accounts SELECT @ + n, 0 FROM generate_series(1, 300) n; SELECT 1 / (count(*) - 300) FROM accounts WHERE id > @"));
 
         assertThat(first.query(bind("SELECT count(*) FROM accounts WHERE id > @")))
-                .isEqualTo("300");
+                .isEqualTo("0");
     }
 }

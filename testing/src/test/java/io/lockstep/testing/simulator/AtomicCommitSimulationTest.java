@@ -64,13 +64,6 @@ class AtomicCommitSimulationTest extends ScriptedSimulationBase {
         assertThat(nodeIdsByShardId).doesNotHaveDuplicates();
     }
 
-    @Override
-    ScriptedSession openSession(int nodeId) {
-        ScriptedSession session = super.openSession(nodeId);
-        session.execute("SET lockstep.atomicity = 'transaction'");
-        return session;
-    }
-
     @Test
     void keysOfOneShardCommitInOneEntry() {
         String indexSql = "SELECT sum(commit_index) FROM lockstep.shards";
@@ -239,6 +232,7 @@ class AtomicCommitSimulationTest extends ScriptedSimulationBase {
 
         assertThat(commit.releaseAndWait()).isEmpty();
         assertThat(observer.awaitResult()).isEqualTo("ERROR 23514");
+        simulation.network().heal();
         assertTransferCount(1);
     }
 

@@ -321,7 +321,7 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
-    void commitWaitsForARollbackThatWouldFailItsRows() {
+    void rollbackOfAnotherSessionsConstraintLeavesACommitWhole() {
         other.execute("BEGIN", "ALTER TABLE migrations ADD CHECK (k > 0)", "TABLE migrations");
         owner.execute(
                 "SET lockstep.atomicity = 'per_key'",
@@ -330,12 +330,11 @@ class DdlAtomicitySimulationTest extends ScriptedSimulationBase {
                 "INSERT INTO migrations VALUES (2, 'new'), (3, 'new')");
         owner.sendQuery("COMMIT");
         runForSeconds(1);
-        assertThat(owner.hasResponse()).isFalse();
         other.execute("ROLLBACK");
 
-        assertThat(owner.awaitResult()).isEqualTo("ERROR 40001");
-        assertThat(other.query("TABLE drafts")).isEqualTo("ERROR 42P01");
-        assertThat(other.query("SELECT count(*) FROM migrations")).isEqualTo("1");
+        assertThat(owner.awaitResult()).isEmpty();
+        assertThat(other.query("TABLE drafts")).isEmpty();
+        assertThat(other.query("SELECT count(*) FROM migrations")).isEqualTo("3");
     }
 
     @Test

@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A failed {@code per_key} transaction keeps one copy of the data that it has moved, and restores what it has dropped. */
+/** A transaction that moves data between rows, tables or columns takes effect completely or not at all, even under {@code per_key}. */
 class MovedRowsSimulationTest extends ScriptedSimulationBase {
     private ScriptedSession session;
 
@@ -63,19 +65,21 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            INSERT INTO archive SELECT -1 - id % 10, sum(n) FROM stock GROUP BY 1; DELETE FROM stock         | sum(n) FROM archive
-            INSERT INTO archive VALUES (-1, 5000); DELETE FROM stock                                         | sum(n) FROM archive
-            UPDATE archive SET n = (SELECT sum(n) FROM stock) WHERE id = 0; UPDATE stock SET n = 0           | sum(n) FROM archive
-            ALTER TABLE archive ADD note text; INSERT INTO archive TABLE stock; DELETE FROM stock            | count(note) FROM archive
-            CREATE TABLE totals (n int PRIMARY KEY); INSERT INTO totals VALUES (5000); DELETE FROM stock     | n FROM totals
-            SELECT count(*) FROM stock; UPDATE archive SET n = 5000 WHERE id = 0; DELETE FROM stock          | sum(n) FROM archive
-            SELECT sum(n) FROM stock; UPDATE archive SET n = n + 5000 WHERE id = 0; UPDATE stock SET n = 0   | sum(n) FROM archive
-            SELECT max(n) FROM stock; ALTER TABLE stock ADD m int; UPDATE stock SET m = 1, n = 0             | sum(m) FROM stock
+            INSERT INTO archive SELECT -1 - id % 10, sum(n) FROM stock GROUP BY 1; DELETE FROM stock
+            INSERT INTO archive VALUES (-1, 5000); DELETE FROM stock
+            UPDATE archive SET n = (SELECT sum(n) FROM stock) WHERE id = 0; UPDATE stock SET n = 0
+            ALTER TABLE archive ADD note text; INSERT INTO archive TABLE stock; DELETE FROM stock
+            CREATE TABLE totals (n int PRIMARY KEY); INSERT INTO totals VALUES (5000); DELETE FROM stock
+            SELECT count(*) FROM stock; UPDATE archive SET n = 5000 WHERE id = 0; DELETE FROM stock
+            SELECT sum(n) FROM stock; UPDATE archive SET n = n + 5000 WHERE id = 0; UPDATE stock SET n = 0
+            SELECT max(n) FROM stock; ALTER TABLE stock ADD m int; UPDATE stock SET m = 1, n = 0
             """)
-    void rollbackKeepsTheCopyOfWhatABulkWriteRemoved(String move, String total) {
+    void rollbackUndoesALargeMove(String move) {
+        String stateBefore = readState(session);
+
         session.execute("BEGIN; " + move, "ROLLBACK");
 
-        assertThat(session.execute("SELECT " + total)).isEqualTo("5000");
+        assertThat(readState(session)).isEqualTo(stateBefore);
     }
 
     @ParameterizedTest
@@ -87,14 +91,13 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
-    void moveBeyondTheLimitOfATransactionIsRefusedAfterATruncate() {
+    void moveOfManyKeysFollowsATruncate() {
         session.execute("INSERT INTO stock SELECT g, 1 FROM generate_series(5001, 10001) g");
 
-        assertThat(session.query("TRUNCATE archive; INSERT INTO archive SELECT id, n FROM stock; DELETE FROM stock"))
-                .isEqualTo("ERROR 54000");
+        session.execute("TRUNCATE archive; INSERT INTO archive SELECT id, n FROM stock; DELETE FROM stock");
 
-        assertThat(session.execute("TABLE archive")).isEqualTo("0,0");
-        assertThat(session.execute("SELECT count(*) FROM stock")).isEqualTo("10001");
+        assertThat(session.execute("SELECT count(*) FROM stock")).isEqualTo("0");
+        assertThat(session.execute("SELECT count(*) FROM archive")).isEqualTo("10001");
     }
 
     @Test
@@ -123,7 +126,6 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
 
         String total = session.execute("SELECT (SELECT count(*) FROM stock) + n FROM archive");
 
-        knownBug.expectFailure("but was: \"0\"");
         assertThat(total).isEqualTo("5000");
     }
 
@@ -135,7 +137,6 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
 
         String total = session.execute("SELECT (SELECT sum(n) FROM stock) + n FROM archive");
 
-        knownBug.expectFailure("but was: \"0\"");
         assertThat(total).isEqualTo("5000");
     }
 
@@ -147,7 +148,6 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
 
         String result = session.query("UPDATE stock SET n = 2; COMMIT");
 
-        knownBug.expectFailure("ERROR 54000");
         assertThat(result).isEmpty();
     }
 
@@ -194,10 +194,7 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
 
         crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id IN (1, 2, 3)") < 3);
 
-        assertThat(reader.queryInt("SELECT count(*) FROM stock")).isBetween(2001, 4999);
-        if (move.contains("generate_series")) {
-            knownBug.expectFailure("expected: \"5000\"");
-        }
+        assertThat(reader.queryInt("SELECT count(*) FROM stock")).isEqualTo(2000);
         assertThat(reader.execute("SELECT (SELECT sum(n) FROM stock) + (SELECT sum(n) FROM archive)"))
                 .isEqualTo("5000");
     }
@@ -212,12 +209,15 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
                 "CREATE TABLE copies (id int PRIMARY KEY); INSERT INTO copies SELECT id FROM prices EXCEPT SELECT id FROM archive;"
                         + " DELETE FROM archive; DROP TABLE prices"
             })
-    void crashDuringCommitKeepsTheDroppedSourceOfACopy(String migration) {
+    void crashDuringCommitKeepsTheCopyOfADroppedSource(String migration) {
         ScriptedSession reader = startPriceMigration(migration);
 
         crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id = 0") == 1);
 
-        assertThat(reader.query("SELECT sum(price) FROM prices")).isEqualTo("2000");
+        assertThat(reader.query("SELECT sum(price) FROM prices")).isIn("ERROR 42703", "ERROR 42P01");
+        assertThat(Stream.of("count(cents) FROM prices", "count(*) FROM copies", "count(*) - 1 FROM archive")
+                        .map(count -> reader.query("SELECT " + count)))
+                .containsOnlyOnce("2000");
     }
 
     @ParameterizedTest
@@ -250,7 +250,7 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
 
         crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id = 0") == 1);
 
-        assertThat(reader.queryInt("SELECT sum(version) FROM prices")).isBetween(1, 1999);
+        assertThat(reader.queryInt("SELECT sum(version) FROM prices")).isZero();
         assertThat(reader.query("SELECT sum(price), sum(version) + sum(old_version) FROM prices"))
                 .isEqualTo("2000,2000");
     }
@@ -299,7 +299,7 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
-    void cancellationAfterTheFirstPartDoesNotInterruptTheCommit() {
+    void cancellationAfterTheCommitPointDoesNotInterruptTheCommit() {
         ScriptedSession reader = startPriceMigration(
                 "ALTER TABLE prices ADD cents int; UPDATE prices SET cents = price, price = 0; DROP TABLE archive");
 
@@ -354,20 +354,17 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
             TRUNCATE archive; INSERT INTO archive SELECT id, n FROM stock JOIN prices USING (id); DELETE FROM stock WHERE id IN (1, 2) | DROP TABLE prices
             ALTER TABLE archive DROP n; INSERT INTO archive SELECT id FROM prices | DROP TABLE prices
             """)
-    void commitWithoutASafeOrderIsRefusedUntilItIsDivided(String copy, String drop) {
+    void copyAndDropCommitTogether(String copy, String drop) {
         startPriceMigration(copy + "; " + drop);
 
-        assertThat(session.query("COMMIT")).isEqualTo("ERROR 25001");
+        session.execute("COMMIT");
 
-        assertThat(session.execute("SELECT sum(price), sum(version) FROM prices"))
-                .isEqualTo("2000,2000");
-        assertThat(session.execute("SELECT count(*) FROM stock")).isEqualTo("5000");
-        assertThat(session.execute("TABLE archive")).isEqualTo("0,0");
-        session.execute("BEGIN; " + copy + "; COMMIT", drop);
+        assertThat(session.query("TABLE prices")).isEqualTo("ERROR 42P01");
+        assertThat(session.execute("SELECT count(*) FROM archive WHERE id > 0")).isEqualTo("2000");
     }
 
     @Test
-    void commitIsNotRefusedOnceRowsHaveCommittedEarly() {
+    void blockAlternatesBetweenWritesAndDroppedColumns() {
         session.execute(
                 "CREATE TABLE people (id int PRIMARY KEY, name text, fax text, price int)",
                 "INSERT INTO people VALUES (1, 'Al Po', '', 1), (2, 'Cy Wu', '', 2)");
@@ -411,15 +408,12 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
 
         crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id = 0") == 1);
 
-        assertThat(reader.query("SELECT sum(price) FROM prices")).isEqualTo("2000");
+        assertThat(reader.query("SELECT sum(cents) FROM prices")).isEqualTo("2000");
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            DROP TABLE prices                                            | false
-            DROP TABLE prices; ALTER TABLE archive ALTER n DROP NOT NULL | true
-            """)
-    void crashDuringCommitKeepsATableThatTheClientCopiesAfterItsDrop(String changes, boolean isKnownBug) {
+    @ValueSource(strings = {"DROP TABLE prices", "DROP TABLE prices; ALTER TABLE archive ALTER n DROP NOT NULL"})
+    void crashDuringCommitKeepsATableThatTheClientCopiesAfterItsDrop(String changes) {
         session.execute(
                 "CREATE TABLE prices (id int PRIMARY KEY, price int)",
                 "INSERT INTO prices SELECT g, 1 FROM generate_series(1, 2000) g",
@@ -431,9 +425,7 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
 
         List<String> totals =
                 List.of(reader.query("SELECT sum(price) FROM prices"), reader.query("SELECT sum(n) FROM archive"));
-        if (isKnownBug) {
-            knownBug.expectFailure("[\"ERROR 42P01\"");
-        }
+
         assertThat(totals).contains("2000");
     }
 
@@ -455,7 +447,7 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
         assertThat(session.execute("SELECT sum(n) FROM archive")).isEqualTo("6");
     }
 
-    /** Returns a second session. The block's first row, which is among the first to commit, is that of id 0 in stock. */
+    /** Returns a second session. The row of id 0 in stock shows whether the block has committed. */
     private ScriptedSession startPriceMigration(String migration) {
         session.execute(
                 "CREATE TABLE prices (id int PRIMARY KEY, price int, version int)",
@@ -464,15 +456,21 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
         return openSession(0);
     }
 
-    private void crashDuringCommit(BooleanSupplier hasCommittedSomeRows) {
-        startCommit(hasCommittedSomeRows);
+    private static String readState(ScriptedSession reader) {
+        return Stream.of("* FROM stock ORDER BY id", "* FROM archive ORDER BY id", "* FROM totals")
+                .map(query -> reader.query("SELECT " + query))
+                .collect(Collectors.joining("|"));
+    }
+
+    private void crashDuringCommit(BooleanSupplier hasCommitted) {
+        startCommit(hasCommitted);
         crashGateway();
     }
 
-    private void startCommit(BooleanSupplier hasCommittedAPart) {
+    private void startCommit(BooleanSupplier hasCommitted) {
         delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(50));
         session.sendQuery("COMMIT");
-        while (!hasCommittedAPart.getAsBoolean() && !session.hasResponse()) {
+        while (!hasCommitted.getAsBoolean() && !session.hasResponse()) {
             simulation.runFor(Duration.ofMillis(1));
         }
     }

@@ -3,6 +3,7 @@ package io.lockstep.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,11 +39,11 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
-    void failureUnderTheValueOfAnEarlierWriteReportsTheCommittedRows() {
+    void failedBulkWriteReportsTheCommittedRows() {
+        owner.execute("INSERT INTO accounts VALUES (70000, 1)");
         // A primary key of one column needs no sort, so batches commit before the input ends.
-        String result = owner.query(
-                "INSERT INTO accounts VALUES (4, 1); INSERT INTO accounts SELECT g, 1 FROM generate_series(2, 80000) g");
-        int rowCount = other.queryInt("SELECT count(*) FROM accounts WHERE id > 1");
+        String result = owner.query("INSERT INTO accounts SELECT g, 1 FROM generate_series(2, 80000) g");
+        int rowCount = other.queryInt("SELECT count(*) FROM accounts WHERE id NOT IN (1, 70000)");
 
         assertThat(result).isEqualTo("ERROR 23505");
         assertThat(rowCount).isPositive();
@@ -50,7 +51,7 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
-    void upsertWithASequenceValueTakesNoLockBeforeItsCommit() {
+    void deadlockWithUpsertsOfOneQueryStringHasOneVictim() {
         String upsert = "INSERT INTO accounts VALUES (%d, 0) ON CONFLICT (id) DO UPDATE SET balance = nextval('ids');";
         other.execute(
                 "CREATE SEQUENCE ids",
@@ -60,9 +61,9 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
         owner.sendQuery(upsert.formatted(1) + upsert.formatted(2));
         runForSeconds(1);
 
-        other.execute("UPDATE accounts SET balance = 5 WHERE id = 1", "COMMIT");
+        String otherResult = other.query("UPDATE accounts SET balance = 5 WHERE id = 1; COMMIT");
 
-        assertThat(owner.awaitResult()).isEmpty();
+        assertThat(List.of(otherResult, owner.awaitResult())).containsExactlyInAnyOrder("", "ERROR 40P01");
     }
 
     @Test
@@ -93,11 +94,11 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
-    void bulkRowsUnderAWrittenValueCommitWithThatWrite() {
+    void largeWriteInABlockCommitsWithTheBlock() {
         String countRows = "SELECT count(*) FILTER (WHERE k = 1), count(*) FROM events";
         owner.execute("BEGIN", "INSERT INTO events VALUES (1, 0)", BULK_WRITE);
         assertThat(owner.execute(countRows)).isEqualTo("2,5001");
-        assertThat(other.execute(countRows)).isEqualTo("0,4999");
+        assertThat(other.execute(countRows)).isEqualTo("0,0");
 
         owner.execute("COMMIT");
 
@@ -262,7 +263,6 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
     void movedRowIsNeverVisibleUnderBothKeys() {
         int rowCount = runMoveUntilInserted();
 
-        knownBug.expectFailure("but was: 2");
         assertThat(rowCount).isEqualTo(1);
     }
 
@@ -272,7 +272,6 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
         crashGateway();
         int rowCount = other.queryInt("SELECT count(*) FROM accounts");
 
-        knownBug.expectFailure("but was: 2");
         assertThat(rowCount).isEqualTo(1);
     }
 

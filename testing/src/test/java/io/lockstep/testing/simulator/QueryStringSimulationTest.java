@@ -51,7 +51,7 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"single_key", "per_key"})
+    @ValueSource(strings = {"transaction", "per_key"})
     void scriptUsesAnotherShardKeyValueAfterEachDdlStatement(String atomicity) {
         session.execute("SET lockstep.atomicity = '" + atomicity + "'");
         String script = """
@@ -67,13 +67,13 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            single_key | CREATE SEQUENCE ids; INSERT INTO orders VALUES (2)
-            single_key | BEGIN; INSERT INTO orders VALUES (2)
-            single_key | TRUNCATE drafts; INSERT INTO orders VALUES (2)
-            per_key    | TRUNCATE drafts; INSERT INTO orders VALUES (2)
-            per_key    | INSERT INTO drafts SELECT generate_series FROM generate_series(1, 300)
+            transaction | CREATE SEQUENCE ids; INSERT INTO orders VALUES (2)
+            transaction | BEGIN; INSERT INTO orders VALUES (2)
+            transaction | TRUNCATE drafts; INSERT INTO orders VALUES (2)
+            per_key     | TRUNCATE drafts; INSERT INTO orders VALUES (2)
+            per_key     | INSERT INTO drafts SELECT generate_series FROM generate_series(1, 300)
             """)
-    void failedScriptKeepsOneCopyOfTheRowsThatItMoved(String atomicity, String nextPart) {
+    void failedScriptMovesNoRow(String atomicity, String nextPart) {
         session.execute(
                 "CREATE TABLE drafts (id int PRIMARY KEY)",
                 "INSERT INTO orders VALUES (1)",
@@ -81,11 +81,11 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
 
         assertThat(session.query("""
                 CREATE TABLE archive (id int PRIMARY KEY); INSERT INTO archive SELECT id FROM orders WHERE id = 1;
-                DELETE FROM orders WHERE id = 1;""" + nextPart + "; SELECT 1/0")).isIn("ERROR 22012", "ERROR 25001");
+                DELETE FROM orders WHERE id = 1;""" + nextPart + "; SELECT 1/0")).isEqualTo("ERROR 22012");
         session.execute("ROLLBACK");
 
         assertThat(List.of(session.query("SELECT id FROM orders WHERE id = 1"), session.query("TABLE archive")))
-                .containsOnlyOnce("1");
+                .containsExactly("1", "ERROR 42P01");
     }
 
     @Test
@@ -102,15 +102,16 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            CREATE TABLE copies (id int PRIMARY KEY, n int); INSERT INTO copies TABLE stock; DELETE FROM stock | sum(n) FROM copies
-            ALTER TABLE stock ADD m int; UPDATE stock SET m = n, n = NULL                              | sum(m) FROM stock
+            CREATE TABLE copies (id int PRIMARY KEY, n int); INSERT INTO copies TABLE stock; DELETE FROM stock | sum(n) FROM copies | ERROR 42P01
+            ALTER TABLE stock ADD m int; UPDATE stock SET m = n, n = NULL                              | sum(m) FROM stock  | ERROR 42703
             """)
-    void rollbackKeepsTheDataThatBulkWritesMoved(String move, String sum) {
+    void rollbackUndoesLargeMoves(String move, String sum, String expectedError) {
         createStock();
 
         session.execute("BEGIN; " + move, "ROLLBACK");
 
-        assertThat(session.execute("SELECT " + sum)).isEqualTo("5000");
+        assertThat(session.query("SELECT " + sum)).isEqualTo(expectedError);
+        assertThat(session.execute("SELECT sum(n) FROM stock")).isEqualTo("5000");
     }
 
     @Test
@@ -167,7 +168,7 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
 
     @ParameterizedTest
     @ValueSource(strings = {"SELECT id + 1 FROM ids", "SELECT 2 FROM ids", "VALUES ((SELECT max(id) + 1 FROM ids))"})
-    void scriptWritesUnderAnotherValueFromAViewOfItsEarlierPart(String source) {
+    void scriptWritesUnderAnotherValueFromAViewOfItsEarlierWrites(String source) {
         session.execute(
                 "INSERT INTO orders VALUES (1); CREATE MATERIALIZED VIEW ids AS TABLE orders; INSERT INTO orders "
                         + source);
@@ -182,7 +183,7 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
                 "CREATE TABLE IF NOT EXISTS orders (id int PRIMARY KEY)",
                 "DROP TABLE IF EXISTS absent"
             })
-    void ddlThatChangesNoDefinitionStartsAPart(String ddl) {
+    void ddlThatChangesNoDefinitionCommitsNothing(String ddl) {
         session.execute("CREATE MATERIALIZED VIEW ids AS TABLE orders");
 
         assertThat(session.query("INSERT INTO orders VALUES (1); " + ddl + "; SELECT 1/0"))
@@ -192,7 +193,7 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
         session.execute("INSERT INTO orders VALUES (2); " + ddl + "; INSERT INTO orders VALUES (3)");
         session.execute("INSERT INTO orders VALUES (4); " + ddl + "; BEGIN; INSERT INTO orders VALUES (5); ROLLBACK");
 
-        assertThat(session.query("TABLE ids ORDER BY id")).isEqualTo("1;2;3;4");
+        assertThat(session.query("TABLE ids ORDER BY id")).isEqualTo("1;2;3");
     }
 
     @Test
@@ -249,12 +250,11 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
                 "BEGIN READ ONLY",
                 "ALTER SYSTEM SET resume_node = 1"
             })
-    void errorRollsBackDdlBeforeTheEndOfAPart(String statements) {
+    void errorRollsBackTheDdlOfTheWholeScript(String statements) {
         assertThat(session.query("CREATE TABLE notes (id int PRIMARY KEY); " + statements + "; SELECT 1/0"))
                 .isEqualTo("ERROR 22012");
         session.execute("ROLLBACK");
 
-        knownBug.expectFailure("but was: \"0\"");
         assertThat(session.query("SELECT count(*) FROM notes WHERE id = 2")).isEqualTo("ERROR 42P01");
     }
 
@@ -285,15 +285,17 @@ class QueryStringSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
-    void onePartOfAScriptCannotUseTwoShardKeyValues() {
+    void scriptCannotUseTwoShardKeyValuesUnderSingleKey() {
+        session.execute("SET lockstep.atomicity = 'single_key'");
+
         assertThat(session.query(
                         "INSERT INTO orders VALUES (1); CREATE SEQUENCE ids; INSERT INTO orders VALUES (2), (3)"))
                 .isEqualTo("ERROR 25000");
-        assertThat(session.query("SELECT count(*) FROM orders WHERE id > 1")).isEqualTo("0");
+        assertThat(session.query("SELECT count(*) FROM orders")).isEqualTo("0");
     }
 
     @Test
-    void blockAfterAScriptHasItsOwnShardKeyValue() {
+    void blockAfterAScriptCommitsTheWritesOfBoth() {
         session.execute(
                 "INSERT INTO orders VALUES (1); CREATE SEQUENCE ids; BEGIN; INSERT INTO orders VALUES (2); COMMIT");
 

@@ -100,20 +100,20 @@ class StatementRestartSimulationTest extends ScriptedSimulationBase {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "SET lockstep.atomicity = per_key; CREATE SEQUENCE ids, ERROR 08007",
-        "CREATE SEQUENCE ids, ERROR 55P03",
-        "DROP SEQUENCE IF EXISTS ids, ERROR 55P03"
-    })
-    void errorAllowsNoRetryAfterDdlHasCommittedEarly(String ddl, String expectedResult) {
+    @ValueSource(
+            strings = {
+                "SET lockstep.atomicity = per_key; CREATE SEQUENCE ids",
+                "CREATE SEQUENCE ids",
+                "DROP SEQUENCE IF EXISTS ids"
+            })
+    void lockTimeoutRollsBackTheDdlBeforeItsBlock(String ddl) {
         session.execute("BEGIN", "UPDATE prices SET cents = 200 WHERE id = 1");
         migration.execute("SET lock_timeout = '1s'");
 
         assertThat(migration.query(ddl + "; BEGIN; UPDATE prices SET cents = 300 WHERE id = 1; COMMIT"))
-                .isEqualTo(expectedResult);
+                .isEqualTo("ERROR 55P03");
         migration.execute("ROLLBACK");
-        assertThat(migration.query("SELECT nextval('ids')"))
-                .isEqualTo(expectedResult.equals("ERROR 08007") ? "1" : "ERROR 42P01");
+        assertThat(migration.query("SELECT nextval('ids')")).isEqualTo("ERROR 42P01");
     }
 
     /** Lets the migration overtake what {@link #session} asks of the shards and the controller. */

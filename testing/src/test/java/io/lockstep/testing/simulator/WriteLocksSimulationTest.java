@@ -64,7 +64,7 @@ class WriteLocksSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
-    void autocommitWriteFinishesAfterAColumnIsAddedBetweenItsCommits() {
+    void autocommitWriteFinishesAfterAColumnIsAddedBetweenItsShards() {
         // The controller balances the leaders.
         runForSeconds(30);
         int delayedNodeId = writer.queryInt("SELECT leader_node_id FROM lockstep.shards WHERE shard_id = 1");
@@ -84,12 +84,8 @@ class WriteLocksSimulationTest extends ScriptedSimulationBase {
         writer.sendQuery(
                 "UPDATE orders SET total = total + 1 FROM (VALUES (%d), (%d)) v (id) WHERE k = id AND i = 5 RETURNING total"
                         .formatted(firstKey, delayedKey));
-        while (other.queryInt("SELECT total FROM orders WHERE i = 5 AND k = " + firstKey) == 0
-                && !writer.hasResponse()) {
-            simulation.runFor(Duration.ofMillis(1));
-        }
-        assertThat(other.queryInt("SELECT total FROM orders WHERE i = 5 AND k = " + delayedKey))
-                .isEqualTo(0);
+        simulation.runFor(Duration.ofMillis(200));
+        assertThat(other.execute("SELECT total FROM orders WHERE i = 5")).isEqualTo("0;0");
         other.execute("ALTER TABLE orders ADD COLUMN note text DEFAULT 'new'");
 
         assertThat(writer.awaitResult()).isEqualTo("1;1");
@@ -239,15 +235,16 @@ class WriteLocksSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
-    void writeWhoseValuesAnotherTableListsHoldsNoLockWhileItWaits() {
+    void deadlockWithAWriteWhoseValuesAnotherTableListsHasOneVictim() {
         writer.execute(PER_KEY, "INSERT INTO orders VALUES (3, 1, 0)");
         other.execute(PER_KEY, "BEGIN", "UPDATE orders SET total = 1 WHERE k = 7");
         writer.sendQuery("UPDATE orders SET total = total + 1 WHERE k IN (SELECT id FROM products)");
         runForSeconds(1);
 
-        assertThat(other.query("UPDATE orders SET total = 1 WHERE k = 3; COMMIT"))
-                .isEmpty();
-        assertThat(writer.awaitResult()).isEmpty();
+        String otherResult = other.query("UPDATE orders SET total = 1 WHERE k = 3; COMMIT");
+
+        assertThat(List.of(otherResult, writer.awaitResult())).containsExactlyInAnyOrder("", "ERROR 40P01");
+        assertThat(writer.execute("SELECT total FROM orders")).isEqualTo("1;1");
     }
 
     @Test

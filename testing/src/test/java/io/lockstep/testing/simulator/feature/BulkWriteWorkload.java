@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
-/** Each session loads a new range of shard key values under {@code per_key}, and then modifies parts of it. */
+/** Each session loads a new range of shard key values, atomically or under {@code per_key}, and then modifies parts of it. */
 final class BulkWriteWorkload extends Workload {
     private static final Pattern COMMITTED_COUNT = Pattern.compile("already committed: \\D*(\\d+)");
     private static final String COPY_SQL = "COPY bulk_rows (id, value) FROM STDIN (FORMAT csv)";
@@ -38,6 +38,7 @@ final class BulkWriteWorkload extends Workload {
             Map<Long, Long> after,
             long minCount,
             long maxCount,
+            boolean isAtomic,
             boolean isSuccess) {}
 
     BulkWriteWorkload(WorkloadContext context) {
@@ -82,7 +83,10 @@ final class BulkWriteWorkload extends Workload {
                 .toList();
         checks.checkCondition(
                 write.isSuccess ? FeatureCheck.BULK_WRITE : FeatureCheck.FAILED_BULK_WRITE,
-                wrongIds.isEmpty() && changedIds.size() >= write.minCount && changedIds.size() <= write.maxCount,
+                wrongIds.isEmpty()
+                        && changedIds.size() >= write.minCount
+                        && changedIds.size() <= write.maxCount
+                        && (!write.isAtomic || changedIds.isEmpty() || changedIds.size() == write.maxCount),
                 "%s rows changed, expected %s to %s; ids with a wrong value: %s; %s",
                 changedIds.size(),
                 write.minCount,
@@ -100,6 +104,7 @@ final class BulkWriteWorkload extends Workload {
 
     private final class Range {
         private final BlockingClient client;
+        private final boolean isAtomic = simulation.drawBoolean(0.5);
         private final long firstId = nextId;
         private final long lastId = firstId + random.nextInt(simulation.drawBoolean(0.3) ? maxRowCount : 30);
         private NavigableMap<Long, Long> values = new TreeMap<>();
@@ -110,7 +115,7 @@ final class BulkWriteWorkload extends Workload {
         }
 
         void runWrites() {
-            client.executeSql("SET lockstep.atomicity = 'per_key'");
+            client.executeSql("SET lockstep.atomicity = " + (isAtomic ? "transaction" : "per_key"));
             if (simulation.drawBoolean(0.15)) {
                 client.scheduleCancel(Duration.ofMillis(60));
             }
@@ -128,7 +133,7 @@ final class BulkWriteWorkload extends Workload {
             long rowCount = LongStream.rangeClosed(firstId, lastId)
                     .filter(id -> !Objects.equals(before.get(id), values.get(id)))
                     .count();
-            long minCount = response.isSuccess() ? rowCount : parseCommittedCount(response.message());
+            long minCount = response.isSuccess() ? rowCount : isAtomic ? 0 : parseCommittedCount(response.message());
             Write write = new Write(
                     client + " returned " + response,
                     firstId,
@@ -137,6 +142,7 @@ final class BulkWriteWorkload extends Workload {
                     values,
                     minCount,
                     response.isOutcomeUnknown() ? rowCount : minCount,
+                    isAtomic,
                     response.isSuccess());
             lastWrites.put(firstId, write);
             String tag = BlockingClient.requireSuccess(response).tags().getLast();

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** Each session inserts a row and moves it from one shard key value to the next. No reader may ever miss the row. */
+/** Each session inserts a row and moves it from one shard key value to the next. Every reader must see the row once. */
 final class KeyMoveWorkload extends Workload {
     private static final String SCAN_SQL = "SELECT item, owner FROM moved_items ORDER BY owner";
 
@@ -57,7 +57,7 @@ final class KeyMoveWorkload extends Workload {
     private void moveNewItem(BlockingClient client) {
         long item = nextId++;
         long owner = item;
-        client.executeSql("SET lockstep.atomicity = 'per_key'");
+
         client.queryRows("INSERT INTO moved_items VALUES ($1, $2)", owner, item);
         possibleOwners.put(item, List.of(List.of(owner)));
         if (simulation.drawBoolean(0.3)) {
@@ -73,8 +73,7 @@ final class KeyMoveWorkload extends Workload {
                     List.of(new Statement("UPDATE moved_items SET owner = $2 WHERE owner = $1", owner, newOwner)));
             possibleOwners.put(
                     item,
-                    Outcome.fromResponse(response)
-                            .listPossibleStates(List.of(owner), List.of(List.of(owner, newOwner)), List.of(newOwner)));
+                    Outcome.fromResponse(response).listPossibleStates(List.of(owner), List.of(), List.of(newOwner)));
             checks.checkEqual(
                     FeatureCheck.KEY_MOVE,
                     client,
@@ -88,7 +87,15 @@ final class KeyMoveWorkload extends Workload {
         client.executeSql("SET lockstep.read_consistency = 'latest'");
         for (int i = 0; i < 3; i++) {
             Set<Long> missingItems = new TreeSet<>(possibleOwners.keySet());
-            client.queryRows(SCAN_SQL).forEach(row -> missingItems.remove(parseColumn(row, 0)));
+            List<Long> items = client.queryRows(SCAN_SQL).stream()
+                    .map(row -> parseColumn(row, 0))
+                    .toList();
+            items.forEach(missingItems::remove);
+            checks.checkCondition(
+                    FeatureCheck.KEY_MOVE,
+                    Set.copyOf(items).size() == items.size(),
+                    "a scan has an item twice: %s",
+                    items);
             checks.checkCondition(FeatureCheck.KEY_MOVE, missingItems.isEmpty(), "a scan lacks items %s", missingItems);
         }
     }

@@ -18,7 +18,7 @@ final class SessionWorkload extends Workload {
             "idle_in_transaction_session_timeout", List.of("0", "1h"),
             "default_transaction_read_only", List.of("off", "on"),
             "default_transaction_isolation", List.of("read committed", "serializable"),
-            "lockstep.atomicity", List.of("single_key", "per_key"));
+            "lockstep.atomicity", List.of("transaction", "single_key", "per_key"));
 
     SessionWorkload(WorkloadContext context) {
         super(context);

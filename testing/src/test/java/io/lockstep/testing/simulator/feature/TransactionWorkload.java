@@ -7,9 +7,7 @@ import io.lockstep.testing.simulator.SqlClient.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -103,8 +101,8 @@ final class TransactionWorkload extends Workload {
 
     private final class Transaction {
         private final BlockingClient client;
-        private final boolean isPerKey = simulation.drawBoolean(0.5);
-        private final boolean isSerializable = !isPerKey && simulation.drawBoolean(0.3);
+        private final boolean hasSeveralKeys = simulation.drawBoolean(0.5);
+        private final boolean isSerializable = !hasSeveralKeys && simulation.drawBoolean(0.3);
         private final double flushProbability = simulation.drawElement(List.of(0.0, 0.3, 1.0));
         private final long firstKey = random.nextInt(KEY_COUNT);
         private final List<Append> appends = new ArrayList<>();
@@ -122,7 +120,8 @@ final class TransactionWorkload extends Workload {
         void run() {
             client.allowErrors("40P01", "55P03", "57014");
             client.executeSql(
-                    "SET lockstep.atomicity = " + (isPerKey ? "'per_key'" : "'single_key'"),
+                    "SET lockstep.atomicity = "
+                            + simulation.drawElement(List.of("transaction", hasSeveralKeys ? "per_key" : "single_key")),
                     "SET lock_timeout = " + simulation.drawElement(List.of(0, 20, 500, 2000)),
                     "SET statement_timeout = " + simulation.drawElement(List.of(0, 0, 0, 3, 100)));
             if (simulation.drawBoolean(0.2)) {
@@ -147,24 +146,21 @@ final class TransactionWorkload extends Workload {
         }
 
         void checkOutcome(Predicate<Append> isCommitted) {
-            Map<Long, List<Append>> appendsByKey = appends.stream().collect(Collectors.groupingBy(Append::key));
-            FeatureCheck check =
-                    appendsByKey.size() > 1 ? FeatureCheck.MULTI_KEY_OUTCOME : FeatureCheck.TRANSACTION_OUTCOME;
-            for (List<Append> keyAppends : appendsByKey.values()) {
-                List<Append> committed = keyAppends.stream().filter(isCommitted).toList();
-                checks.checkCondition(
-                        isInterrupted ? FeatureCheck.INTERRUPTED_COMMIT : check,
-                        outcome.listPossibleStates(List.of(), List.of(), keyAppends)
-                                .contains(committed),
-                        "the outcome of %s is %s, but the final list has %s",
-                        keyAppends,
-                        outcome,
-                        committed);
-            }
+            FeatureCheck check = appends.stream().map(Append::key).distinct().count() > 1
+                    ? FeatureCheck.MULTI_KEY_OUTCOME
+                    : FeatureCheck.TRANSACTION_OUTCOME;
+            List<Append> committed = appends.stream().filter(isCommitted).toList();
+            checks.checkCondition(
+                    isInterrupted ? FeatureCheck.INTERRUPTED_COMMIT : check,
+                    outcome.listPossibleStates(List.of(), List.of(), appends).contains(committed),
+                    "the outcome of %s is %s, but the final lists have %s",
+                    appends,
+                    outcome,
+                    committed);
         }
 
         private void runRandomStep() {
-            long key = isPerKey ? random.nextInt(KEY_COUNT) : firstKey;
+            long key = hasSeveralKeys ? random.nextInt(KEY_COUNT) : firstKey;
             switch (random.nextInt(savepoints.isEmpty() ? 5 : 8)) {
                 case 0, 1 -> appendItem(key, "items");
                 // Writes back what it has read, so a lost lock loses another transaction's item.

@@ -7,51 +7,47 @@ import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.sql.SqlError;
 import io.lockstep.storage.ByteKey;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The part of a transaction under one shard key value: its transaction on the shard, and its unanswered statements. */
-final class KeyTransaction implements Consumer<ShardResult> {
-    enum Phase {
-        /** No request has succeeded yet. */
-        UNLOCKED,
-        LOCKED,
-        COMMITTED
-    }
-
-    /** The part that the key has in an UPDATE of the shard key. */
-    enum MoveRole {
-        NONE,
-        SOURCE,
-        DESTINATION
-    }
-
+/**
+ * One transaction on a shard, with its unanswered statements. It has one shard key value or, in a large transaction, all
+ * those of its shard that were added between two requests.
+ */
+final class TransactionPart implements Consumer<ShardResult> {
     private static final int NO_WRITE = Integer.MAX_VALUE;
 
-    final ShardTransaction shardTransaction;
     final List<ShardCall> queuedCalls = new ArrayList<>(2);
-    ByteKey shardKey;
-    Phase phase = Phase.UNLOCKED;
-    MoveRole moveRole = MoveRole.NONE;
+    final List<ByteKey> shardKeys = new ArrayList<>(1);
+    final IntSet insertedTableIds = new IntArraySet(2);
+    ShardTransaction shardTransaction;
+
+    /** Whether a request has succeeded. */
+    boolean isLocked;
+
+    /** Whether it may have several shard key values. */
+    boolean isGroup;
+
     boolean hasWrites;
+
+    /** See {@link ShardResult#changeBytes}. */
+    long changeBytes;
 
     /** The failure of the last request. */
     @Nullable
     SqlError error;
-
-    /** Present while it has all calls of this key, and they may run again. */
-    @Nullable
-    ReplayLog replayLog;
 
     private final RequestRound round;
 
     /** The index of the first write among the statements in effect. */
     private int firstWriteIndex = NO_WRITE;
 
-    KeyTransaction(ByteKey shardKey, ShardClient shards, RequestRound round) {
-        this.shardKey = shardKey;
+    TransactionPart(ByteKey shardKey, ShardClient shards, RequestRound round) {
+        this.shardKeys.add(shardKey);
         this.shardTransaction = shards.begin(List.of(shardKey.bytes()), round);
         this.round = round;
     }
@@ -61,13 +57,35 @@ final class KeyTransaction implements Consumer<ShardResult> {
         round.onResult(this, result);
     }
 
-    /** Reuses this object for a later transaction. */
-    void restart(ByteKey newShardKey) {
-        shardKey = newShardKey;
+    /** Reuses this object, whose {@link #shardKeys} have been cleared, for a later transaction. */
+    void restart(ByteKey shardKey) {
+        shardKeys.add(shardKey);
         shardTransaction.restart(List.of(shardKey.bytes()));
-        phase = Phase.UNLOCKED;
-        moveRole = MoveRole.NONE;
+        insertedTableIds.clear();
+        isLocked = false;
+        isGroup = false;
         rollBackTo(0);
+    }
+
+    /** Must precede the first request of a group. */
+    void sealGroup() {
+        shardKeys.sort(null);
+        shardTransaction.restart(listKeyBytes());
+    }
+
+    /** Rolls back the shard's transaction, and queues {@code calls} for a new one. */
+    void requeueCalls(ShardClient shards, List<ShardCall> calls) {
+        shardTransaction.rollback();
+        shardTransaction = shards.begin(listKeyBytes(), round);
+        isLocked = false;
+        rollBackTo(0);
+        calls.forEach(ShardCall::clearResult);
+        calls.forEach(this::addCall);
+    }
+
+    void addCall(ShardCall call) {
+        queuedCalls.add(call);
+        hasWrites |= call.isWrite();
     }
 
     void sendRequest(boolean commits, StatementOptions options) {
@@ -79,7 +97,7 @@ final class KeyTransaction implements Consumer<ShardResult> {
     }
 
     /** Passes {@code result} to the calls that have succeeded. The others stay queued. */
-    void recordResult(ShardResult result, boolean commits) {
+    void recordResult(ShardResult result) {
         List<StatementResult> statements = result.statements();
         int firstIndex = shardTransaction.statementCount() - statements.size();
         for (int index = 0; index < statements.size(); index++) {
@@ -92,7 +110,8 @@ final class KeyTransaction implements Consumer<ShardResult> {
         error = result.error();
         if (error == null) {
             queuedCalls.clear();
-            phase = commits ? Phase.COMMITTED : Phase.LOCKED;
+            isLocked = true;
+            changeBytes = result.changeBytes();
         } else {
             queuedCalls.subList(0, statements.size()).clear();
         }
@@ -103,23 +122,21 @@ final class KeyTransaction implements Consumer<ShardResult> {
         if (firstWriteIndex >= keptStatementCount) {
             firstWriteIndex = NO_WRITE;
             hasWrites = false;
+            changeBytes = 0;
         }
         queuedCalls.clear();
-        replayLog = null;
         error = null;
     }
 
-    /** Returns whether both keys are still to be locked, and for the same table. */
-    boolean canSwapLockOrder(KeyTransaction other) {
-        return phase == Phase.UNLOCKED
-                && other.phase == Phase.UNLOCKED
-                && !queuedCalls.isEmpty()
-                && !other.queuedCalls.isEmpty()
-                && queuedCalls.getFirst().plan().tableId()
-                        == other.queuedCalls.getFirst().plan().tableId();
+    boolean needsRequest() {
+        return !isLocked || !queuedCalls.isEmpty() || shardTransaction.hasPendingRollback();
     }
 
     long getFirstQueuePosition() {
         return queuedCalls.isEmpty() ? Long.MAX_VALUE : queuedCalls.getFirst().queuePosition();
+    }
+
+    private List<byte[]> listKeyBytes() {
+        return shardKeys.stream().map(ByteKey::bytes).toList();
     }
 }

@@ -1,0 +1,125 @@
+package io.lockstep.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Statements and blocks with many shard key values are atomic under the default settings. */
+class AtomicStatementSimulationTest extends ScriptedSimulationBase {
+    private static final String REPRICE_SQL = "UPDATE products SET price = price + 1";
+
+    private ScriptedSession writer;
+    private ScriptedSession reader;
+
+    @BeforeEach
+    void createTables() {
+        writer = startClusterWithGateway();
+        reader = openSession(0);
+        reader.execute("SET lockstep.read_consistency = 'latest'");
+        writer.execute(
+                "CREATE TABLE products (id int PRIMARY KEY, price int CHECK (price < 100))",
+                "CREATE TABLE reviews (id int PRIMARY KEY, product_id int REFERENCES products, reply_to int REFERENCES reviews)",
+                "CREATE MATERIALIZED VIEW prices AS SELECT price, count(*) AS product_count FROM products GROUP BY price");
+    }
+
+    @Test
+    void viewShowsAllOrNoneOfALargeUpdate() {
+        insertProducts(100_000);
+
+        writer.sendQuery(REPRICE_SQL);
+        while (!writer.hasResponse()) {
+            assertThat(reader.execute("TABLE prices")).isIn("1,100000", "2,100000");
+        }
+
+        assertThat(writer.awaitResult()).isEmpty();
+        assertThat(reader.execute("TABLE prices")).isEqualTo("2,100000");
+    }
+
+    @Test
+    void violationInOneRowUndoesALargeUpdate() {
+        insertProducts(20_000);
+        writer.execute("UPDATE products SET price = 99 WHERE id = 19999");
+
+        assertThat(writer.query(REPRICE_SQL)).isEqualTo("ERROR 23514");
+
+        assertThat(reader.execute("TABLE prices ORDER BY price")).isEqualTo("1,19999;99,1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60, 120, 180, 240})
+    void gatewayCrashLeavesALargeUpdateWholeAndNoLock(int elapsedMillis) {
+        insertProducts(5000);
+        writer.execute("BEGIN", REPRICE_SQL);
+        delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(50));
+
+        writer.sendQuery("COMMIT");
+        simulation.runFor(Duration.ofMillis(elapsedMillis));
+        crashGateway();
+
+        assertThat(reader.execute("TABLE prices")).isIn("1,5000", "2,5000");
+        reader.execute("SET lock_timeout = '30s'", "UPDATE products SET price = 7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20, 6000})
+    void childrenReferenceUncommittedParentsOfOtherKeys(int rowCount) {
+        String inserts = """
+                INSERT INTO products SELECT g, 1 FROM generate_series(1, %1$d) g;
+                INSERT INTO reviews SELECT -g, g, g - %1$d - 1 FROM generate_series(1, %1$d) g""".formatted(rowCount);
+
+        writer.execute("BEGIN; " + inserts, "ROLLBACK");
+        assertThat(writer.query("INSERT INTO reviews VALUES (-1, 1)")).isEqualTo("ERROR 23503");
+        writer.execute(inserts);
+
+        assertThat(reader.queryInt("SELECT count(*) FROM reviews JOIN products p ON p.id = product_id"))
+                .isEqualTo(rowCount);
+    }
+
+    @Test
+    void childCannotReferenceAParentThatWasRolledBack() {
+        writer.execute(
+                "BEGIN",
+                "INSERT INTO products VALUES (1, 1)",
+                "SELECT FROM products WHERE id = 2 FOR UPDATE",
+                "SAVEPOINT s",
+                "INSERT INTO products VALUES (2, 1)",
+                "ROLLBACK TO s",
+                "INSERT INTO reviews VALUES (10, 1)");
+
+        assertThat(writer.query("INSERT INTO reviews VALUES (11, 2)")).isEqualTo("ERROR 23503");
+    }
+
+    @Test
+    void childCannotReferenceTheUncommittedParentOfAnotherSession() {
+        reader.execute("BEGIN", "INSERT INTO products VALUES (2, 1)");
+        writer.execute("BEGIN", "INSERT INTO products VALUES (1, 1)");
+
+        assertThat(writer.query("INSERT INTO reviews VALUES (11, 2)")).isEqualTo("ERROR 23503");
+    }
+
+    @Test
+    void rollbackToASavepointUndoesTheWritesUnderEveryKey() {
+        insertProducts(20);
+
+        writer.execute("BEGIN", REPRICE_SQL, "SAVEPOINT s", REPRICE_SQL, "ROLLBACK TO s", "COMMIT");
+
+        assertThat(reader.execute("TABLE prices")).isEqualTo("2,20");
+    }
+
+    @Test
+    void rollbackDiscardsTheLoadOfATruncatedTable() {
+        writer.execute("CREATE TABLE events (id int PRIMARY KEY)", "INSERT INTO events VALUES (0)");
+
+        writer.execute("BEGIN; TRUNCATE events; INSERT INTO events SELECT generate_series(1, 20000)", "ROLLBACK");
+
+        assertThat(reader.execute("TABLE events")).isEqualTo("0");
+    }
+
+    private void insertProducts(int rowCount) {
+        writer.execute("INSERT INTO products SELECT g, 1 FROM generate_series(1, " + rowCount + ") g");
+    }
+}
