@@ -40,6 +40,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Sending a pipelined transaction as one request](design/deferred-writes.md)
 - [The gateway's write path](design/gateway-write-path.md)
 - [Admission against logged dependencies](design/admission.md)
+- [Parent keys on every shard lane](design/parent-keys.md)
 - [Atomic commit across shards](design/atomic-commit.md)
 - [Pacing bulk writes on view lag](design/bulk-writes.md): **superseded** by [backpressure](design/backpressure.md)
 - [Bulk load, and data larger than memory](design/bulk-load.md)
@@ -53,7 +54,8 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 
 - [Cuts: how views agree on a point in 64 logs](design/cuts.md)
 - [The cost of a cut](design/cheap-cuts.md)
-- [The interval between cuts](design/cut-interval.md)
+- [The interval between cuts](design/cut-interval.md): its rule for lag is **superseded** by [cluster pacing](design/cluster-pacing.md)
+- [Pacing that does not depend on lag or on the number of lanes](design/cluster-pacing.md)
 - [Letting flat views catch up](design/merged-cuts.md)
 - [Deferring the fan-outs of a burst](design/fan-out-backlogs.md)
 - [Sorting and filtering by a joined column](design/joined-sort-keys.md)
@@ -62,7 +64,9 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [One dataflow per index](design/dataflow-per-index.md)
 - [Factorised against flat joins](design/factorised-against-flat.md)
 - [Projector operators over packed rows](design/packed-operators.md)
-- [The cost of partitioned projectors](design/projector-scale-out.md)
+- [The cost of partitioned projectors](design/projector-scale-out.md): its choice of a replica is **superseded** by [redundant streams](design/redundant-streams.md)
+- [Frames from the faster projector replica](design/redundant-streams.md)
+- [Reading projector state ahead](design/projector-read-ahead.md)
 - [View layout](design/view-layout.md): its block format is **superseded** by [editing in place](design/view-in-place.md)
 - [View reads and writes in memory](design/view-hot-paths.md): its block format is **superseded** by [editing in place](design/view-in-place.md)
 - [Editing view blocks in place, and encoded heads](design/view-in-place.md)
@@ -106,6 +110,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [The baseline](design/baseline.md): its figures are **superseded** by [the manual's](../docs/performance.md)
 - [The packed page and write paths, measured together](design/packed-paths.md)
 - [Scale-out](design/scale-out.md)
+- [Where the time goes](design/time-table.md)
 - [Tail latency, and where the CPU goes](design/tail-latency.md)
 - [A node's first minutes](design/warm-up.md)
 - [What the correctness fixes cost the main job](design/cost-of-the-fixes.md)

@@ -1,0 +1,43 @@
+# Parent keys on every shard lane
+
+## Problem
+
+A foreign key to another shard was checked in a cache of the leader's lane, with a request on a miss. With 150,000 products it never missed. With 2 million, 8,600 of 30,000 writes a second
+asked another shard. Each such write takes a further round trip, to a random machine, so the slowest machine sets the write latency of all shards.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| A Bloom filter | A false positive commits an orphan |
+| Stream the parent's changes to every shard node | It costs every node work for each parent write, whether or not the node needs it, and needs retention and recovery of its own |
+| Scan the parent at a cut | Once parents can be deleted, a cut may still show a row whose fence has ended. An answer of the leader cannot |
+| One request per node instead of per shard | It saves messages, but not the wait |
+
+## Design
+
+`CoveredKeySet` is exact. Keys that differ only in their last byte share a bitmap, so 30 million dense ids take about 8 MB for each referencing table. Other keys cost what they did.
+
+`ParentKeyLoader` asks a shard's leader for its next 2,048 keys (`ListKeys`) after every eighth miss on that shard, and adds them once a cut covers the answer. So a table that is rarely referenced is never
+loaded, and the work is proportional to the requests that it replaces. The request follows the rules of `FindRows`: the leader first adopts the asker's catalog version, and settles older prepared
+transactions. Loading stops when the set begins to evict.
+
+## Result
+
+Twelve machines of four cores and 2 million products, alternating every 10 s ([method](time-table.md#each-change-by-itself)). The bulk load had already filled the sets.
+
+| | Checks that ask a shard, per second | Write p50 of each turn, ms | Its p99 | Peer frames/s | Node cores |
+| --- | --- | --- | --- | --- | --- |
+| Cache of checked keys | 8,618 | 16, 17, 14, 13 | 502, 150, 48, 62 | 61,000 | 15.7 |
+| Loaded set | 0 | 11, 11, 15, 9 | 37, 34, 77, 24 | 50,000 | 15.0 |
+
+30 million products have not been measured. By estimate, 48 cold lanes then scan for several minutes on about eight cores in all. If that matters, let a leader keep its encoded pages, since all lanes ask for the same ones.
+
+## When parents become deletable
+
+Today a key is valid for one revision of the referencing table, because its parent refuses deletions. Nothing below is built.
+
+1. A deletion fences its key on every shard. When a leader applies the fence, it clears that key's bit in its lane's set, for each referencing table. The other keys stay, so a deletion causes no reload.
+2. The lane counts an epoch, which grows when a fence begins or ends. A check and a page note it when they are sent, and add their keys only if it is unchanged and the key has no fence. A page that fails this is requested again.
+3. A child is appended only after its keys have been checked against the fences and the set again, because an open transaction may have checked them earlier.
+4. A set outlives leaderships, and a lane that leads nothing sees no fence. So followers must clear bits too, and a lane that installs a snapshot, or whose replicas all lag, must empty its set before it leads.
