@@ -1,5 +1,6 @@
 package io.lockstep.shard;
 
+import io.lockstep.shard.scan.TableEdgeCache;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -100,7 +101,8 @@ public final class ShardHost implements AutoCloseable {
                 writer,
                 leaderServices,
                 new StreamOutbox(endpoint),
-                new UndoBudget(memoryBytes / 4),
+                new UndoBudget(memoryBytes * 7 / 32),
+                new TableEdgeCache(memoryBytes / 32),
                 this::schedulePublish);
         this.keepalives = new KeepaliveSender(endpoint);
         this.spaceReclaimer = new SpaceReclaimer(loop, store, writer);

@@ -1,5 +1,6 @@
 package io.lockstep.shard;
 
+import io.lockstep.shard.scan.TableEdgeCache;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.protocol.cluster.ClusterMetadata;
@@ -60,6 +61,7 @@ final class ShardReplica implements StateMachine {
             LeaderServices leaderServices,
             StreamOutbox outbox,
             UndoBudget undoBudget,
+            TableEdgeCache tableEdges,
             Consumer<ShardReplica> publishScheduler) {}
 
     private final Context context;
@@ -95,7 +97,7 @@ final class ShardReplica implements StateMachine {
         this.group = replication.addGroup(
                 shardId, placement.voters(), placement.hostNodeIds(), state.appliedPosition(), this);
         this.stream = new ChangeStream(loop, group, context.outbox());
-        this.scans = new ScanService(loop, context.store(), context.writer(), context.undoBudget(), group, () -> state);
+        this.scans = new ScanService(loop, context.store(), context.writer(), context.undoBudget(), context.tableEdges(), group, () -> state);
         group.setRetentionIndex(1);
     }
 

@@ -39,6 +39,7 @@ final class PageReader {
     static final Message EXCEEDS_WORK_BUDGET = new Message() {};
 
     private final StateSnapshot snapshot;
+    private final @Nullable TableEdge edge;
     private final List<ChangeView> changes;
     private final ScanRequest request;
     private final boolean isBackward;
@@ -54,10 +55,11 @@ final class PageReader {
     /** The storage key of the first row that did not fit. */
     private byte @Nullable [] unreadKey;
 
-    PageReader(StateSnapshot snapshot, List<ChangeView> changes, ScanRequest request, boolean readsWideRows) {
+    PageReader(StateSnapshot snapshot, @Nullable TableEdge edge, List<ChangeView> changes, ScanRequest request, boolean readsWideRows) {
         this.maxRowBytes =
                 readsWideRows ? request.maxRowBytes() : Math.min(request.maxRowBytes(), LargeArrays.MIN_BYTES);
         this.snapshot = snapshot;
+        this.edge = edge;
         this.changes = changes;
         this.request = request;
         this.isBackward = request.access() == ScanRequest.Access.BACKWARD;
@@ -115,8 +117,9 @@ final class PageReader {
                     false,
                     this::addRow);
         } else {
+            OverlayScan.Base stored = OverlayScan.Base.of(snapshot, request.isSmall());
             OverlayScan.run(
-                    OverlayScan.Base.of(snapshot, request.isSmall()),
+                    edge == null ? stored : (start, end, _, visitor) -> edge.scan(stored, start, end, visitor),
                     changes,
                     from,
                     toStorageKey(request.toKey()),

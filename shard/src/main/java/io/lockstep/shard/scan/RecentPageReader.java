@@ -1,5 +1,7 @@
 package io.lockstep.shard.scan;
 
+import java.lang.ref.WeakReference;
+import io.lockstep.shard.change.OverlayScan;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
 import io.lockstep.runtime.Message;
@@ -19,10 +21,19 @@ final class RecentPageReader {
     private static final int MAX_RUNNING_READS = 256;
 
     private final ShardStore store;
+    private final TableEdgeCache edges;
     private int runningReadCount;
 
-    RecentPageReader(ShardStore store) {
+    /** Stands for the stored rows of {@link #versionState} between these two indexes. */
+    private Object storeVersion = new Object();
+
+    private WeakReference<AppliedState> versionState = new WeakReference<>(null);
+    private long versionWrittenIndex;
+    private long versionCapturedIndex;
+
+    RecentPageReader(ShardStore store, TableEdgeCache edges) {
         this.store = store;
+        this.edges = edges;
     }
 
     /**
@@ -37,23 +48,46 @@ final class RecentPageReader {
         List<ChangeView> changes = new ArrayList<>(state.unwrittenChanges().listViewsThrough(request.index()));
         changes.addAll(preparedChanges);
         // Without writes, one pinned state serves many queries.
-        if (changes.isEmpty()) {
+        if (changes.isEmpty() && !TableEdgeCache.isWorthCaching(request)) {
             return false;
         }
         StateSnapshot snapshot = store.data().openSnapshot();
+        Object version = getStoreVersion(state);
         runningReadCount++;
-        store.smallScanReads().submit(() -> readPage(snapshot, changes, request), page -> {
+        store.smallScanReads().submit(() -> readPage(snapshot, version, changes, request), page -> {
             runningReadCount--;
             responder.accept(page);
         });
         return true;
     }
 
-    private static Message readPage(StateSnapshot snapshot, List<ChangeView> changes, ScanRequest request) {
+    /**
+     * The store has each row as of some index from the written to the captured one, and the unwritten changes bring any such
+     * mixture to the index of a request. So rows that were read under the same two indexes can replace it.
+     */
+    private Object getStoreVersion(AppliedState state) {
+        if (!versionState.refersTo(state)
+                || versionWrittenIndex != state.writtenIndex()
+                || versionCapturedIndex != state.capturedIndex()) {
+            storeVersion = new Object();
+            versionState = new WeakReference<>(state);
+            versionWrittenIndex = state.writtenIndex();
+            versionCapturedIndex = state.capturedIndex();
+        }
+        return storeVersion;
+    }
+
+    private Message readPage(StateSnapshot snapshot, Object version, List<ChangeView> changes, ScanRequest request) {
         try (snapshot) {
-            return PageReader.isTableDropped(snapshot, request)
-                    ? new ShardMessage.ScanRefusal(true)
-                    : new PageReader(snapshot, changes, request, false).readPage();
+            TableEdge edge = edges.findEdge(version, request);
+            if ((edge == null || !edge.isComplete()) && PageReader.isTableDropped(snapshot, request)) {
+                return new ShardMessage.ScanRefusal(true);
+            }
+            if (edge == null && TableEdgeCache.isWorthCaching(request)) {
+                edge = new TableEdge(OverlayScan.Base.of(snapshot, /* fillsCache= */ true), request);
+                edges.putEdge(version, request, edge);
+            }
+            return new PageReader(snapshot, edge, changes, request, false).readPage();
         }
     }
 }

@@ -56,6 +56,7 @@ public final class ScanService {
             ShardStore store,
             StateWriter writer,
             UndoBudget budget,
+            TableEdgeCache edges,
             ReplicatedGroup group,
             Supplier<AppliedState> state) {
         this.loop = loop;
@@ -64,7 +65,7 @@ public final class ScanService {
         this.budget = budget;
         this.group = group;
         this.state = state;
-        this.recentPages = new RecentPageReader(store);
+        this.recentPages = new RecentPageReader(store, edges);
     }
 
     public void scan(ScanRequest request, Consumer<Message> responder) {
@@ -82,7 +83,9 @@ public final class ScanService {
     private void scanApplied(ScanRequest request, Consumer<Message> responder) {
         PinKey key = new PinKey(request.index(), request.committedPrepares());
         PinnedState pin = findOpenPin(key);
-        if (pin != null) {
+        // Cached rows cost less than a pinned state's snapshot.
+        boolean mayUseCache = request.committedPrepares().length == 0 && TableEdgeCache.isWorthCaching(request);
+        if (pin != null && !mayUseCache) {
             pin.scan(request, responder);
             return;
         }

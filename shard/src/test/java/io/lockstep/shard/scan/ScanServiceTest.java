@@ -43,7 +43,7 @@ class ScanServiceTest {
     private final ReplicatedGroup group = Reflection.newProxy(ReplicatedGroup.class, (_, _, _) -> COMMIT_INDEX);
 
     private final ScanService scans =
-            new ScanService(loop, store, writer, new UndoBudget(MEMORY_BYTES), group, () -> state);
+            new ScanService(loop, store, writer, new UndoBudget(MEMORY_BYTES), new TableEdgeCache(MEMORY_BYTES), group, () -> state);
 
     /** After an aborted snapshot, or when a shard returns to a node, its log is applied again from index 1. */
     @Test
