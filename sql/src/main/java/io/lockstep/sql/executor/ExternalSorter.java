@@ -15,6 +15,7 @@ final class ExternalSorter implements Operator {
 
     private static final int ENTRY_OVERHEAD_BYTES = 64;
     private static final long MAX_INLINE_KEY_BYTES = 1 << 20;
+    private static final int MIN_DISCARD_ROW_COUNT = 32;
     private static final Comparator<Entry> ORDER = (left, right) -> Arrays.compareUnsigned(left.key(), right.key());
 
     private final ExecutionTask task;
@@ -80,9 +81,14 @@ final class ExternalSorter implements Operator {
         if (!memory.tryGrowWithinPool(estimateEntryBytes(entry))) {
             runs.add(new SpillRun(task));
             sortBuffer();
-        } else if (buffer.size() == maxInlineRows && rowLimit <= maxInlineRows / 2) {
+        } else if (rowLimit <= maxInlineRows / 2 && buffer.size() == getDiscardRowCount()) {
             discardRowsBeyondLimit();
         }
+    }
+
+    /** An early cutoff spares most later rows their encoding and sorting. */
+    private long getDiscardRowCount() {
+        return Math.min(maxInlineRows, Math.max(MIN_DISCARD_ROW_COUNT, 3 * rowLimit));
     }
 
     private void discardRowsBeyondLimit() {
