@@ -89,6 +89,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Stored definitions across releases](design/stored-definitions.md)
 - [Bind, Execute and the wait of a token read](design/client-frontend.md)
 - [Every client interface against PostgreSQL, and the price of admission](design/client-interfaces.md)
+- [Scans of small tables](design/small-table-scans.md)
 - [A gateway beside the application](design/sidecar-gateways.md)
 - [How a client chooses a replica](design/replica-choice.md)
 - [An overload of forwarded reads](design/forwarding-overload.md)

@@ -21,6 +21,19 @@ A sidecar is a member of the cluster with a random id, which the controller forg
 A sidecar that falls silent stays registered for 60 s, whatever the dead-node timeout. Its advisory locks end with its registration, and it needs 20 s to
 end the sessions that hold them.
 
+## Result
+
+Three one-loop nodes shared two cores, with three partitions of two replicas, and 192 connections read without pipelining. Each figure is one run on a busy
+machine, without network delay. The client's core limited the saturated rate.
+
+| Servers' loop time per read | To any node | Through one sidecar |
+| --- | --- | --- |
+| At 30,000 reads/s | 30.1 us | 13.2 us |
+| At about 80,000 reads/s | 17.9 us | 6.8 us |
+
+A routing, pipelining client costs 7 us. The sidecar's own loop took 17 us per read, in a run of 45,000 reads/s. It started in 4.3 s, and its resident
+memory grew from 200 to 310 MB.
+
 ## Not built
 
 - A proxy that is no member and speaks SQL to the nodes would need no cluster secret. It would repeat the routing, the tokens and the session state, and

@@ -72,6 +72,9 @@ alternated three times. The first run of the old commit timed out, and the first
 The last row did not clearly improve. That token also holds the writes of all its connections, several thousand a second, so nearly every read waits
 for one of them to become visible. No choice of cut helps there: a busy application needs a token per user.
 
-## Not done
+## Read-only transactions
 
-A query of several views and a read-only transaction still take the newest cut, because a gateway without replicas has no stable cut of its own.
+These pinned the latest cut, and so waited for everyone's writes: 25 ms at the 95th percentile in `StableCutSimulationTest`, and now under 2 ms. They choose
+their cut before they read, and a gateway without replicas has no stable cut, so each forwarded result carries that of its replica. A loop that has forwarded
+nothing for 20 ms still takes the latest cut. So does a fully replicated cluster, where that wait is a few milliseconds and an older cut would only make
+pools staler.

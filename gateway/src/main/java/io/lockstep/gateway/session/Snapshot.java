@@ -1,5 +1,6 @@
 package io.lockstep.gateway.session;
 
+import io.lockstep.protocol.cluster.ClusterMetadata;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
@@ -32,12 +33,12 @@ public final class Snapshot {
         }));
     }
 
-    /** Pins the latest cut, as soon as it covers the session's token. */
+    /** Pins a cut that covers the session's token: the latest if {@code isLatest}, and otherwise perhaps a stable one. */
     static LoopFuture<Snapshot> acquire(Session session, boolean isLatest) {
         return session.token()
                 .awaitCoverage(isLatest)
                 .thenCompose(_ -> session.token().awaitNode())
-                .thenCompose(_ -> pinLatestCut(session));
+                .thenCompose(_ -> isLatest ? pinLatestCut(session) : pinPreferredCut(session));
     }
 
     public Cut cut() {
@@ -50,6 +51,19 @@ public final class Snapshot {
 
     void close() {
         resources.forEach(Cancellable::cancel);
+    }
+
+    /** The views have not applied the latest cut yet, so a session that pins it waits for the writes of all others. */
+    private static LoopFuture<Snapshot> pinPreferredCut(Session session) {
+        Lane lane = session.lane();
+        Cut cut = lane.cluster()
+                .findCut(Math.max(lane.views().getPreferredCut(), session.token().minimumCut()));
+        ClusterMetadata metadata = lane.cluster().metadata();
+        boolean isUsable = cut != null
+                && session.token().isCoveredBy(cut)
+                && cut.catalogVersion() >= metadata.catalog().version()
+                && cut.number() >= metadata.dataflows().getLastActivationCut();
+        return isUsable ? LoopFuture.completedFuture(new Snapshot(lane, cut, metadata.catalog())) : pinLatestCut(session);
     }
 
     private static LoopFuture<Snapshot> pinLatestCut(Session session) {

@@ -33,6 +33,12 @@ public final class DataflowMap extends ForwardingMap<Long, Dataflow> implements 
     private final Supplier<Long2ObjectMap<Dataflow>> hashIndex =
             Suppliers.memoize(() -> new Long2ObjectOpenHashMap<>(delegate()));
 
+    private final Supplier<Long> lastActivationCut = Suppliers.memoize(() -> values().stream()
+            .mapToLong(Dataflow::activeFromCut)
+            .filter(cut -> cut != Dataflow.NEVER)
+            .max()
+            .orElse(0));
+
     public DataflowMap(Map<Long, Dataflow> dataflows) {
         this(
                 TreePMap.from(dataflows),
@@ -76,6 +82,11 @@ public final class DataflowMap extends ForwardingMap<Long, Dataflow> implements 
         return byId.navigableKeySet().tailSet(dataflowId, false).stream()
                 .limit(maxCount)
                 .toList();
+    }
+
+    /** Returns the first cut at which every completed build is readable. */
+    public long getLastActivationCut() {
+        return lastActivationCut.get();
     }
 
     public List<Dataflow> listActive(int relationId) {

@@ -6,6 +6,9 @@ import io.lockstep.runtime.Cancellable;
 public interface ViewClient {
     PreparedRead prepare(EncodedShape shape);
 
+    /** Returns the stable cut that other nodes have just reported with their rows, or else the latest cut. */
+    long getPreferredCut();
+
     /**
      * Keeps {@code cut} readable in every dataflow and partition until the pin is cancelled. The cut is recent (replicas
      * keep about a second of history) or in the future. A replica that has discarded it refuses reads with 72000. A

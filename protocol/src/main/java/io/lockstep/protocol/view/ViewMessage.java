@@ -17,7 +17,12 @@ public sealed interface ViewMessage extends Message {
      */
     record Read(byte[] shape, ReadRequest request, long maxWaitNanos, boolean acceptsLag) implements ViewMessage {}
 
-    record Rows(Page page, boolean hasWaitedForCut) implements ViewMessage {}
+    /** {@code stableCut} is one that every healthy replica almost certainly has, or 0. */
+    record Rows(Page page, boolean hasWaitedForCut, long stableCut) implements ViewMessage {
+        public Rows(Page page) {
+            this(page, false, 0);
+        }
+    }
 
     /** An error that every replica would report. */
     record Failed(SqlError error) implements ViewMessage {}

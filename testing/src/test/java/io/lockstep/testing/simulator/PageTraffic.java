@@ -94,6 +94,14 @@ final class PageTraffic {
         });
     }
 
+    /** Starts a session that reads each page in a read-only transaction of its own, as Spring's do. */
+    void startTransactionalReader(int nodeId) {
+        SqlClient client = new SqlClient(cluster, nodeId);
+        Map<Long, Long> seenVersions = new HashMap<>();
+        List<Statement> prefix = List.of(new Statement("COMMIT"), new Statement("BEGIN READ ONLY"));
+        repeat(onDone -> readItem(client, prefix, drawItemId(), seenVersions, onDone));
+    }
+
     /** Starts threads that share one token, and send each read to a node that has its partition, as the JDBC driver does. */
     void startRoutedReaders(int threadCount) {
         Map<Long, List<Integer>> nodeIdsByItemId = findReplicaNodeIds();

@@ -46,6 +46,41 @@ class StableCutSimulationTest extends ScriptedSimulationBase {
         assertThat(traffic.reads.getPercentile(99)).as("wait for a cut").isLessThan(UNDELAYED_READ_MILLIS);
     }
 
+    /** A loop learns the stable cut from its forwarded reads, so one without any for 20 ms waits once. */
+    @Test
+    void readOnlyTransactionRarelyWaitsForOtherSessionsWrites() {
+        for (int connection = 0; connection < 16; connection++) {
+            traffic.startTransactionalReader(0);
+        }
+
+        runWritesWithUnevenLag();
+
+        assertThat(traffic.reads.getPercentile(95)).as("wait for a cut").isLessThan(UNDELAYED_READ_MILLIS);
+    }
+
+    @Test
+    void readOnlyTransactionNeverReadsAReplacedGeneration() {
+        cluster.nodeIds().forEach(traffic::startWriter);
+        for (int connection = 0; connection < 16; connection++) {
+            traffic.startReader(1, /* forgetsToken= */ false);
+        }
+        ScriptedSession writer = openSession(0);
+        ScriptedSession reader = openSession(1);
+        writer.execute(
+                "CREATE TABLE flags (id bigint PRIMARY KEY, version bigint)",
+                "INSERT INTO flags VALUES (1, 0)",
+                "CREATE MATERIALIZED VIEW flag_page AS TABLE flags");
+
+        for (int version = 1; version <= 10; version++) {
+            writer.execute("UPDATE flags SET version = " + version + " WHERE id = 1", "REFRESH MATERIALIZED VIEW flag_page");
+
+            assertThat(reader.execute("SET lockstep.session = ''", "BEGIN READ ONLY", "SELECT version FROM flag_page"))
+                    .as("P5")
+                    .isEqualTo(Integer.toString(version));
+            reader.execute("COMMIT");
+        }
+    }
+
     @Test
     void tokenReadIsNotHeldBack() {
         startWrites();

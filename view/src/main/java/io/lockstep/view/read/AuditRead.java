@@ -36,7 +36,7 @@ final class AuditRead {
                 () -> readPages(service, readable, request),
                 page -> {
                     keepAlive.cancel();
-                    page.map(result -> new ViewMessage.Rows(result, /* hasWaitedForCut= */ false))
+                    page.map(ViewMessage.Rows::new)
                             .ifPresentOrElse(responder, onDeclined);
                 },
                 _ -> {

@@ -167,8 +167,9 @@ final class ReadServer {
         output.resetAndTrim(MAX_IDLE_OUTPUT_BYTES);
         Message response = createResponse(
                 () -> pending.shape().tryRead(readable, pending.read().request(), output), output);
-        if (pending.hasWaitedForCut() && response instanceof ViewMessage.Rows rows) {
-            pending.responder().accept(new ViewMessage.Rows(rows.page(), /* hasWaitedForCut= */ true));
+        if (response instanceof ViewMessage.Rows rows) {
+            long stableCut = pending.isForwarded() ? service.replicas.getPreferredCut(/* spansNodes= */ true) : 0;
+            pending.responder().accept(new ViewMessage.Rows(rows.page(), pending.hasWaitedForCut(), stableCut));
         } else if (response != null) {
             pending.responder().accept(response);
         } else if (reader.getRequiredMemoryBytes() > 0 || reader.isTooCostly()) {
@@ -216,8 +217,7 @@ final class ReadServer {
             return page == null
                     ? null
                     : new ViewMessage.Rows(
-                            new Page(page.cut(), page.rowCount(), rows.toByteArray(), page.next()),
-                            /* hasWaitedForCut= */ false);
+                            new Page(page.cut(), page.rowCount(), rows.toByteArray(), page.next()));
         } catch (SqlException rowError) {
             return new ViewMessage.Failed(rowError.error());
         }

@@ -1,5 +1,6 @@
 package io.lockstep.protocol.view.client;
 
+import io.lockstep.protocol.cluster.Cut;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -44,6 +45,12 @@ final class ReplicaRouter {
 
     private static final long OVERLOAD_LATENCY_NANOS = MILLISECONDS.toNanos(50);
 
+    /** An older report would delay the visibility of writes. */
+    private static final long STABLE_CUT_VALIDITY_NANOS = MILLISECONDS.toNanos(20);
+
+    /** A replica that has just caught up may report a cut that the others are about to discard. */
+    private static final long MAX_STABLE_CUT_AGE_MICROS = MILLISECONDS.toMicros(300);
+
     final RpcEndpoint rpc;
     final ClusterView cluster;
     final EventLoop loop;
@@ -53,6 +60,8 @@ final class ReplicaRouter {
     private final Map<Long, Long> lagAcceptanceDeadlines = new HashMap<>();
     private long averageLatencyNanos;
     private int forwardedReadCount;
+    private long stableCut;
+    private long stableCutExpiryNanos;
 
     ReplicaRouter(RpcEndpoint rpc, ClusterView cluster) {
         this.rpc = rpc;
@@ -118,8 +127,21 @@ final class ReplicaRouter {
                 : Math.min(baseNanos * pendingCallCount * pendingCallCount, MAX_HEDGE_DELAY_NANOS);
     }
 
-    void recordLatency(long latencyNanos) {
-        averageLatencyNanos += (latencyNanos - averageLatencyNanos) / LATENCY_SMOOTHING;
+    void recordResponse(long startNanos, long reportedStableCut) {
+        long nowNanos = loop.nowNanos();
+        averageLatencyNanos += (nowNanos - startNanos - averageLatencyNanos) / LATENCY_SMOOTHING;
+        if (reportedStableCut >= stableCut) {
+            stableCut = reportedStableCut;
+            stableCutExpiryNanos = nowNanos + STABLE_CUT_VALIDITY_NANOS;
+        }
+    }
+
+    /** See {@link io.lockstep.protocol.view.ViewClient#getPreferredCut}. */
+    long getPreferredCut() {
+        Cut next = stableCut > 0 && stableCutExpiryNanos - loop.nowNanos() > 0 ? cluster.findCut(stableCut + 1) : null;
+        return next != null && loop.wallClockMicros() - next.timeMicros() < MAX_STABLE_CUT_AGE_MICROS
+                ? stableCut
+                : cluster.latestCut().number();
     }
 
     /** Counts the running reads of partitions that have no replica on this node. */

@@ -179,8 +179,8 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable, Replic
     @Override
     public void onResponse(int nodeId, Message response) {
         switch (response) {
-            case ViewMessage.Rows(Page page, boolean _) -> {
-                router.recordLatency(router.loop.nowNanos() - startNanos);
+            case ViewMessage.Rows(Page page, boolean _, long stableCut) -> {
+                router.recordResponse(startNanos, stableCut);
                 cancel();
                 result.complete(page);
             }

@@ -44,6 +44,11 @@ public final class RoutingViewClient implements ViewClient {
     }
 
     @Override
+    public long getPreferredCut() {
+        return router.getPreferredCut();
+    }
+
+    @Override
     public Cancellable pinCut(long cut) {
         return pins.add(
                 cut,
