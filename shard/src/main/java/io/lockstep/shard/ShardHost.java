@@ -1,6 +1,5 @@
 package io.lockstep.shard;
 
-import io.lockstep.shard.scan.TableEdgeCache;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -30,6 +29,7 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.shard.leader.LeaderMemory;
 import io.lockstep.shard.leader.LeaderServices;
+import io.lockstep.shard.scan.TableEdgeCache;
 import io.lockstep.shard.scan.UndoBudget;
 import io.lockstep.shard.state.ShardStore;
 import io.lockstep.shard.state.SpaceReclaimer;

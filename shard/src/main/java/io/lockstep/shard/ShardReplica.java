@@ -1,6 +1,5 @@
 package io.lockstep.shard;
 
-import io.lockstep.shard.scan.TableEdgeCache;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.protocol.cluster.ClusterMetadata;
@@ -29,6 +28,7 @@ import io.lockstep.shard.leader.LeaderServices;
 import io.lockstep.shard.leader.ResponseCache;
 import io.lockstep.shard.leader.ShardLeader;
 import io.lockstep.shard.scan.ScanService;
+import io.lockstep.shard.scan.TableEdgeCache;
 import io.lockstep.shard.scan.UndoBudget;
 import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.DroppedDataCleaner;
@@ -97,7 +97,14 @@ final class ShardReplica implements StateMachine {
         this.group = replication.addGroup(
                 shardId, placement.voters(), placement.hostNodeIds(), state.appliedPosition(), this);
         this.stream = new ChangeStream(loop, group, context.outbox());
-        this.scans = new ScanService(loop, context.store(), context.writer(), context.undoBudget(), context.tableEdges(), group, () -> state);
+        this.scans = new ScanService(
+                loop,
+                context.store(),
+                context.writer(),
+                context.undoBudget(),
+                context.tableEdges(),
+                group,
+                () -> state);
         group.setRetentionIndex(1);
     }
 

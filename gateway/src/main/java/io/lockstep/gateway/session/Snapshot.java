@@ -1,10 +1,10 @@
 package io.lockstep.gateway.session;
 
-import io.lockstep.protocol.cluster.ClusterMetadata;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.lockstep.gateway.lane.Lane;
+import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.async.LoopFuture;
@@ -57,13 +57,16 @@ public final class Snapshot {
     private static LoopFuture<Snapshot> pinPreferredCut(Session session) {
         Lane lane = session.lane();
         Cut cut = lane.cluster()
-                .findCut(Math.max(lane.views().getPreferredCut(), session.token().minimumCut()));
+                .findCut(
+                        Math.max(lane.views().getPreferredCut(), session.token().minimumCut()));
         ClusterMetadata metadata = lane.cluster().metadata();
         boolean isUsable = cut != null
                 && session.token().isCoveredBy(cut)
                 && cut.catalogVersion() >= metadata.catalog().version()
                 && cut.number() >= metadata.dataflows().getLastActivationCut();
-        return isUsable ? LoopFuture.completedFuture(new Snapshot(lane, cut, metadata.catalog())) : pinLatestCut(session);
+        return isUsable
+                ? LoopFuture.completedFuture(new Snapshot(lane, cut, metadata.catalog()))
+                : pinLatestCut(session);
     }
 
     private static LoopFuture<Snapshot> pinLatestCut(Session session) {

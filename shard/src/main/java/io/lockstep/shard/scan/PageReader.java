@@ -55,7 +55,12 @@ final class PageReader {
     /** The storage key of the first row that did not fit. */
     private byte @Nullable [] unreadKey;
 
-    PageReader(StateSnapshot snapshot, @Nullable TableEdge edge, List<ChangeView> changes, ScanRequest request, boolean readsWideRows) {
+    PageReader(
+            StateSnapshot snapshot,
+            @Nullable TableEdge edge,
+            List<ChangeView> changes,
+            ScanRequest request,
+            boolean readsWideRows) {
         this.maxRowBytes =
                 readsWideRows ? request.maxRowBytes() : Math.min(request.maxRowBytes(), LargeArrays.MIN_BYTES);
         this.snapshot = snapshot;

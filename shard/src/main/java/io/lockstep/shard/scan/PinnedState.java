@@ -176,7 +176,9 @@ final class PinnedState {
     private Message readPage(StateSnapshot source, ScanRequest request, boolean readsWideRows) {
         boolean isDropped = droppedByStorageId.computeIfAbsent(
                 request.storageId(), _ -> PageReader.isTableDropped(source, request));
-        return isDropped ? new ScanRefusal(true) : new PageReader(source, /* edge= */ null, changes, request, readsWideRows).readPage();
+        return isDropped
+                ? new ScanRefusal(true)
+                : new PageReader(source, /* edge= */ null, changes, request, readsWideRows).readPage();
     }
 
     void hold(long holderId) {

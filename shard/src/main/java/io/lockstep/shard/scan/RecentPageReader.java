@@ -1,14 +1,14 @@
 package io.lockstep.shard.scan;
 
-import java.lang.ref.WeakReference;
-import io.lockstep.shard.change.OverlayScan;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
 import io.lockstep.runtime.Message;
 import io.lockstep.shard.change.ChangeView;
+import io.lockstep.shard.change.OverlayScan;
 import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.ShardStore;
 import io.lockstep.storage.StateSnapshot;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -42,8 +42,8 @@ class ScanServiceTest {
     /** A scan at the applied index reads only the commit index from the group. */
     private final ReplicatedGroup group = Reflection.newProxy(ReplicatedGroup.class, (_, _, _) -> COMMIT_INDEX);
 
-    private final ScanService scans =
-            new ScanService(loop, store, writer, new UndoBudget(MEMORY_BYTES), new TableEdgeCache(MEMORY_BYTES), group, () -> state);
+    private final ScanService scans = new ScanService(
+            loop, store, writer, new UndoBudget(MEMORY_BYTES), new TableEdgeCache(MEMORY_BYTES), group, () -> state);
 
     /** After an aborted snapshot, or when a shard returns to a node, its log is applied again from index 1. */
     @Test

@@ -72,7 +72,8 @@ class StableCutSimulationTest extends ScriptedSimulationBase {
                 "CREATE MATERIALIZED VIEW flag_page AS TABLE flags");
 
         for (int version = 1; version <= 10; version++) {
-            writer.execute("UPDATE flags SET version = " + version + " WHERE id = 1", "REFRESH MATERIALIZED VIEW flag_page");
+            writer.execute(
+                    "UPDATE flags SET version = " + version + " WHERE id = 1", "REFRESH MATERIALIZED VIEW flag_page");
 
             assertThat(reader.execute("SET lockstep.session = ''", "BEGIN READ ONLY", "SELECT version FROM flag_page"))
                     .as("P5")

@@ -34,7 +34,8 @@ class TableRangeSimulationTest extends ScriptedSimulationBase {
             session.execute("DELETE FROM items WHERE id = " + id);
             versionsById.remove(id);
             if (random.nextBoolean()) {
-                session.execute("INSERT INTO items VALUES (%d, %d, repeat('x', %d))".formatted(id, version, paddingLength));
+                session.execute(
+                        "INSERT INTO items VALUES (%d, %d, repeat('x', %d))".formatted(id, version, paddingLength));
                 versionsById.put(id, version);
             }
             if (version % 30 == 0) {

@@ -36,8 +36,7 @@ final class AuditRead {
                 () -> readPages(service, readable, request),
                 page -> {
                     keepAlive.cancel();
-                    page.map(ViewMessage.Rows::new)
-                            .ifPresentOrElse(responder, onDeclined);
+                    page.map(ViewMessage.Rows::new).ifPresentOrElse(responder, onDeclined);
                 },
                 _ -> {
                     keepAlive.cancel();

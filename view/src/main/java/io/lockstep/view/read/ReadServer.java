@@ -216,8 +216,7 @@ final class ReadServer {
             Page page = read.get();
             return page == null
                     ? null
-                    : new ViewMessage.Rows(
-                            new Page(page.cut(), page.rowCount(), rows.toByteArray(), page.next()));
+                    : new ViewMessage.Rows(new Page(page.cut(), page.rowCount(), rows.toByteArray(), page.next()));
         } catch (SqlException rowError) {
             return new ViewMessage.Failed(rowError.error());
         }

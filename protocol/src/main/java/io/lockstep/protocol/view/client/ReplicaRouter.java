@@ -1,12 +1,12 @@
 package io.lockstep.protocol.view.client;
 
-import io.lockstep.protocol.cluster.Cut;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.EventLoop;

@@ -1,0 +1,35 @@
+# Scans of small tables
+
+## Problem
+
+A query without a shard key opens a range on each of 64 shards. A page of a whole table by key and a scan of a small table were 30 to 100 times slower than
+PostgreSQL's, and ORMs send both. In a profile, RocksDB's iterators took 52 to 62% of the CPU, most of it in the seek, which passes a partitioned filter and
+index for every sorted run. For the page, another fifth went into sorting the 1,280 rows that the shards sent.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Cache results on the gateway | Not built. A result is valid only at one index of each shard, so it would help idle clusters alone |
+| Cache a table's rows, and invalidate them when it changes | Not built. It needs a hook in the write path for each table |
+| **Cache what the store holds, below the unwritten changes** | A shard's stored rows change only with its write every 60 s, and each scan merges the later changes anyway. So it needs no hook, and works under writes |
+| Ask each shard for two rows, and continue only those that may have more | Not built. By the profile it saves a quarter, and adds a round trip |
+| **Cut off a sort with a limit after three times the limit**, not after thousands of rows | Spares most rows their encoding |
+
+`TableEdge` keeps a table whole if it has at most 16 KiB on the shard, and otherwise its first 64 rows in the direction of the scan.
+
+## Result
+
+Three nodes shared three cores of a busy machine, and `pgbench` used 8 connections. The builds alternated three times on one data directory, with 14 s of
+warm-up. The machine's speed changed by a factor of two between and within the rounds, so only the large differences count.
+
+| CPU of all nodes per query, ms | Before | With the cache | And the earlier cutoff |
+| --- | --- | --- | --- |
+| 20 of 10,000 rows by key | 9.5; 6.7; 3.7 | 4.9; 3.0; 1.4 | 2.4; 1.8; 1.4 |
+| Filtered count of 750 rows | 5.5; 4.0; 2.9 | 2.1; 1.5; 0.9 | 1.7; 1.1; 1.4 |
+| `max` of the primary key | 3.9; 4.2; 2.5 | 1.2; 1.2; 0.7 | 1.3; 0.8; 1.0 |
+| 20 of 520,000 rows, from a random key | 6.0; 5.7; 3.7 | 6.7; 6.0; 3.9 | 6.6; 4.1; 5.2 |
+
+A page from the middle of a large table gains nothing from the cache, and on an idle shard loses about 5%, because it opens a snapshot instead of sharing a
+pinned one. The rest is 64 requests, each with its own fragment to decode and compile, and no part over a tenth. That is still over ten times PostgreSQL's cost.
+One request per node would remove some of it, and only an index that keeps the rows together, as a view's does, removes all.
