@@ -60,11 +60,10 @@ public final class Snapshot {
                 .findCut(
                         Math.max(lane.views().getPreferredCut(), session.token().minimumCut()));
         ClusterMetadata metadata = lane.cluster().metadata();
-        boolean isUsable = cut != null
-                && session.token().isCoveredBy(cut)
-                && cut.catalogVersion() >= metadata.catalog().version()
-                && cut.number() >= metadata.dataflows().getLastActivationCut();
-        return isUsable
+        return cut != null
+                        && session.token().isCoveredBy(cut)
+                        && cut.catalogVersion() >= metadata.catalog().version()
+                        && cut.number() >= metadata.dataflows().getLastActivationCut()
                 ? LoopFuture.completedFuture(new Snapshot(lane, cut, metadata.catalog()))
                 : pinLatestCut(session);
     }
