@@ -26,14 +26,17 @@ import org.junit.jupiter.api.Test;
 class PartitionRestoreSimulationTest {
     private static final List<Role> CORE_ROLES = List.of(Role.CONTROLLER, Role.SHARD, Role.PROJECTOR, Role.GATEWAY);
     private static final List<Integer> VIEW_NODE_IDS = List.of(3, 4, 5, 6, 7, 8);
+    private static final int SELLER_COUNT = 8;
     private static final String SELECT_GENERATIONS = "SELECT generation FROM lockstep.view_builds ORDER BY 1";
 
-    /** A join with lookups, a flat join, a top-k, and a view of which two partitions are empty. */
+    /** A join with lookups, a flat join, one that is sorted in large groups, a top-k, and a view of which two partitions are empty. */
     private static final Map<String, String> VIEW_QUERIES = new TreeMap<>(Map.of(
             "history",
             "SELECT o.customer_id, o.id, o.note, p.price FROM orders o JOIN products p ON p.id = o.product_id",
             "by_price",
             "SELECT p.price, o.id FROM orders o JOIN products p ON p.id = o.product_id",
+            "by_seller",
+            "SELECT s.seller_id, p.price, s.id FROM sales s JOIN products p ON p.id = s.product_id",
             "cheapest",
             "SELECT id, price FROM products ORDER BY price, id LIMIT 5",
             "totals",
@@ -92,6 +95,8 @@ class PartitionRestoreSimulationTest {
         }
 
         assertThat(session.execute(SELECT_GENERATIONS)).isEqualTo(generations);
+        assertThat(session.execute("SELECT count(*) FROM lockstep.audits WHERE mismatch_count > 0"))
+                .isEqualTo("0");
         VIEW_QUERIES.forEach((name, query) -> assertThat(
                         cluster.executeSql(0, "SET lockstep.read_consistency = 'latest'", "SELECT * FROM " + name))
                 .as(name)
@@ -109,12 +114,18 @@ class PartitionRestoreSimulationTest {
         session.execute(
                 "ALTER SYSTEM SET history_retention_seconds = 5",
                 "CREATE TABLE products (id int PRIMARY KEY, price int)",
-                "CREATE TABLE orders (id int PRIMARY KEY, customer_id int, product_id int, note text)");
+                "CREATE TABLE orders (id int PRIMARY KEY, customer_id int, product_id int, note text)",
+                "CREATE TABLE sales (seller_id int, id int, product_id int, PRIMARY KEY (seller_id, id))");
+        // The later writes move these groups across the size from which they count as large.
+        for (int sellerId = 0; sellerId < SELLER_COUNT; sellerId++) {
+            session.execute("INSERT INTO sales SELECT " + sellerId + ", generate_series(1, 512), 1");
+        }
         for (int id = 1000; id < 1100; id++) {
             session.execute(
                     "INSERT INTO orders VALUES (%d, %d, %d, repeat('x', 80000))".formatted(id, id % 40, id % 30));
         }
         VIEW_QUERIES.forEach((name, query) -> session.execute("CREATE MATERIALIZED VIEW " + name + " AS " + query));
+        session.execute("CREATE INDEX ON by_seller (seller_id, price, id)");
         // The projectors release the start of their output, so that replaying it is no way to recover.
         for (int step = 0; step < 300; step++) {
             writeRandomRow();
@@ -132,8 +143,14 @@ class PartitionRestoreSimulationTest {
 
     private void writeRandomRow() {
         session.execute(
-                switch (random.nextInt(6)) {
+                switch (random.nextInt(8)) {
                     case 0 -> "DELETE FROM orders WHERE id = " + random.nextInt(200);
+                    case 6 ->
+                        "DELETE FROM sales WHERE seller_id = %d AND id = %d"
+                                .formatted(random.nextInt(SELLER_COUNT), random.nextInt(511, 515));
+                    case 7 ->
+                        "INSERT INTO sales VALUES (%d, %d, 1) ON CONFLICT DO NOTHING"
+                                .formatted(random.nextInt(SELLER_COUNT), random.nextInt(511, 515));
                     case 1, 2 ->
                         "INSERT INTO products VALUES (%d, %d) ON CONFLICT (id) DO UPDATE SET price = excluded.price"
                                 .formatted(random.nextInt(30), random.nextInt(20));
