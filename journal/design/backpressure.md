@@ -43,6 +43,11 @@ the run, and kept the third law because it is simpler.
 | No pacing | 16.4, 22.5, 16.7 | 44.8, 52.3, 47.3 |
 | Paced | 2.5, 2.2, 1.7 | 51.0, 54.2, 45.8 |
 
+## The debt of a large write
+
+A write larger than the burst leaves a debt in the token bucket, which is repaid only while later writes ask for tokens, at the rate of that moment. A feature simulation found a
+`COMMIT` that waited 224 s with no view lagging: an earlier write of 2.3 MB was still being repaid, at the minimum of 10 units/s. The debt is now cancelled when pacing ends.
+
 ## What remains
 
 Lag is the age of the oldest unapplied cut, so it reaches the trigger late and a step overshoots. The start of a bulk load

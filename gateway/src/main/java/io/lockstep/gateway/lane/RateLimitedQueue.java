@@ -47,6 +47,11 @@ final class RateLimitedQueue {
         unitsPerSecond = rate;
     }
 
+    /** Cancels the debt of earlier requests, so that the next waiter proceeds at once. */
+    void cancelDebt() {
+        availableUnits = Math.max(0, availableUnits);
+    }
+
     int waiterCount() {
         return waiters.size();
     }

@@ -156,6 +156,8 @@ public final class WritePacer {
             limiting.forEach(entry -> addSourceTables(entry.dataflowId()));
         } else if (lastAdjustmentNanos - lastLagNanos > RELEASE_DELAY_NANOS) {
             pacedTableIds.clear();
+            // At the minimum rate, repaying one large write would take minutes, although no view lags.
+            queue.cancelDebt();
         }
         hasDelayedWrites = queue.waiterCount() > 0;
     }
