@@ -70,3 +70,9 @@ The parts were not measured one by one. A small view now waits behind the scans 
 
 One scan of an order (0.5 µs), six replica rows (0.3 µs each, as in `ViewStorageBenchmark`), and seven probes or group updates with their exchanges (0.25 µs each) are
 about 4 µs. For 2 billion orders on 384 cores that is 21 s. We measured 11 to 12.5 µs with two replicas, at 70 to 85% of the cores.
+
+Larger jobs cost little more. One node of 2g with two shards held 8 million orders, 2 million of them of one product, and 2 million products, so its 1.6 GB of views exceeded its caches. Two runs
+took 120 and 108 s of CPU, or 15 and 13.5 µs per order with one replica, and the process stayed below the 1.8 GB that it had reached during the load. That machine was busy, so only the CPU time counts.
+
+At 12.5 µs and 70% of 384 cores, 2 billion orders take about 100 s, and about 230 s if clients leave 30% of the cores. The goal of 15 minutes allows 50 µs per order on that share. This is an extrapolation by a factor of 200:
+a shard would have 31 million orders instead of 4 million, and the exchanges would cross a real network. **Nothing of that size has run, and nothing on several machines.**

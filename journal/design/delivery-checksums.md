@@ -33,7 +33,7 @@ for false alarms through all their faults.
 ## Measurements
 
 `ChecksumSimulationTest` alters, empties and doubles a frame, loses a price change, and alters a shard's stream to one projector. Each is named or recorded within 10 s.
-These faults were not planted on real processes.
+These faults were not planted on real processes, and the CPU cost of the sums was not measured by itself.
 
 ## What remains
 

@@ -24,4 +24,15 @@ The pin follows progress: 30 s after a completed export, and 15 minutes after an
 The unit of work and of repetition is one shard of one table, about 31 million orders at full size. That would give 64 files for each tiny table, so the first shard of each table is saved first, and
 a table that is small there is finished in one part.
 
+## Measurements
+
+2.3 million rows in 16 shards on three nodes, four backups with each release. Client and nodes shared four cores of a busy machine, so only the CPU times are comparable. The client's include the start of its JVM.
+
+| CPU, s | Previous release | Parallel |
+| --- | --- | --- |
+| Client | 7.8; 8.6; 8.1; 8.0 | 9.4; 9.7; 9.4; 9.3 |
+| Nodes | 6.8; 6.7; 6.1; 6.6 | 4.8; 3.9; 5.2; 4.3 |
+
+The total is about the same, and now divides among cores and nodes. At 4 µs per row, a client of 16 cores would save 2.3 billion rows in 10 minutes; that is an extrapolation.
+
 A restore already loads in parallel, but still cannot resume.

@@ -29,8 +29,8 @@ class WritePacerTest {
 
     private final Simulation simulation = new Simulation(1);
     private final MutableClusterView cluster = new MutableClusterView(createMetadata(), CUT);
-    private final WritePacer pacer =
-            new WritePacer(WritePacer.Kind.TRANSACTION, simulation.node(0).start().loop(0), cluster);
+    private final WritePacer pacer = new WritePacer(
+            WritePacer.Kind.TRANSACTION, simulation.node(0).start().loop(0), cluster);
 
     @Test
     void largeWriteDoesNotDelayAWriteDuringALaterLag() {
