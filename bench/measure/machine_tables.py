@@ -15,7 +15,12 @@ Period = tuple[str, float, float]
 
 WRITE_STAGES = ["round", "commit", "report", "cut"]
 WRITE_STAGES += [f"{boundary}_{depth}" for depth in range(4) for boundary in ("input", "output")] + ["apply"]
-OTHER_TIMERS = {"fsync": "wal_sync", "admission, if a write waits": "gateway_admission_wait_latency"}
+OTHER_TIMERS = {
+    "a read, in the gateway": "gateway_read_latency",
+    "fsync": "wal_sync",
+    "admission, if a write waits": "gateway_admission_wait_latency",
+}
+PEAKS = {"highest view lag": "view_lag_seconds", "highest loop delay": "loop_delay_seconds"}
 
 # The least CPU time of a page read with its share of the writes, and of one order in a long job. See docs/measuring.md.
 LEAST_MICROS_PER_READ = 4.4
@@ -76,6 +81,8 @@ def print_stages(periods: list[Period], servers: list[Recording]) -> None:
         for stage in WRITE_STAGES:
             means = format_means(rates_by_host, "write_stage", f'{{stage="{stage}"}}')
             column[f"`{stage}`"] = means and means + format_p99_bound(total, stage)
+        for label, gauge in PEAKS.items():
+            column[label] = format_spread({host.name: 1000 * host.find_peak(gauge, *period[1:]) for host in servers})
         columns.append(column)
     print_columns("The mean time of each stage of a write, in ms: median; 90%; slowest server", periods, columns)
 

@@ -16,11 +16,12 @@ GZIP_WINDOW_BITS = 31
 
 @dataclass(frozen=True)
 class Interval:
-    """How much each counter has grown between two samples."""
+    """How much each counter has grown between two samples, and the metrics of the second."""
 
     start_time: float
     end_time: float
     growth: dict[str, float]
+    values: dict[str, float]
 
 
 @dataclass(frozen=True)
@@ -41,13 +42,16 @@ class Recording:
     def list_events(self, kind: str) -> list[Event]:
         return [event for event in self.events if event["kind"] == kind]
 
+    def list_intervals(self, start_time: float, end_time: float) -> list[Interval]:
+        """Returns those that lie mostly in that time."""
+        return [item for item in self.intervals if start_time <= (item.start_time + item.end_time) / 2 <= end_time]
+
+    def find_peak(self, gauge: str, start_time: float, end_time: float) -> float:
+        return max((item.values.get(gauge, 0) for item in self.list_intervals(start_time, end_time)), default=0)
+
     def compute_rates(self, start_time: float, end_time: float) -> Rates:
-        """Returns the growth per second of each counter, over the intervals that lie mostly in that time."""
-        selected = [
-            interval
-            for interval in self.intervals
-            if start_time <= (interval.start_time + interval.end_time) / 2 <= end_time
-        ]
+        """Returns the growth per second of each counter."""
+        selected = self.list_intervals(start_time, end_time)
         seconds = sum(interval.end_time - interval.start_time for interval in selected)
         rates: Rates = defaultdict(float)
         for interval in selected:
@@ -67,7 +71,7 @@ def read_intervals(path: Path) -> list[Interval]:
         baseline = previous | first["machine"]
         counters = second["machine"] | second["process"]
         growth = {name: value - baseline.get(name, 0) for name, value in counters.items()}
-        intervals.append(Interval(first["time"], second["time"], growth))
+        intervals.append(Interval(first["time"], second["time"], growth, second["process"]))
     return intervals
 
 
