@@ -40,7 +40,7 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
         this.options = session.transaction()
                 .createStatementOptions()
                 .withSharedLocks(sharedLocks)
-                .withParentParts(session.coordinator().rows().listPartsInserting(parentTableIds));
+                .withParentParts(session.coordinator().rows().listParentParts(parentTableIds));
     }
 
     /** Runs a write once per row, atomically, with one statement result per part. Several batches may be in flight. */

@@ -211,6 +211,7 @@ public final class SchemaTransaction implements SchemaParticipant {
         if (!rows.isActive()) {
             return LoopFuture.DONE;
         }
+        rows.recordSchemaChange();
         return session.token().awaitNode().thenCompose(_ -> {
             Catalog published = session.lane().cluster().metadata().catalog();
             List<Operation.TableReplacement> replacements =

@@ -40,6 +40,7 @@ public final class RowParticipant implements Participant {
     private final TransactionParts parts;
     private final IntSet usedTableIds = new IntArraySet(4);
     private final IntSet insertedTableIds = new IntArraySet(2);
+    private boolean mayHaveRemovedParents;
     private long additionCount;
     private int unsentCallCount;
     private long unsentBytes;
@@ -85,8 +86,17 @@ public final class RowParticipant implements Participant {
         return usedTableIds;
     }
 
-    public boolean hasInsertedInto(int[] tableIds) {
-        return containsAny(insertedTableIds, tableIds);
+    /** Returns whether this transaction may have inserted or removed a key of one of {@code parentTableIds}. */
+    public boolean mayHaveChangedParents(int[] parentTableIds) {
+        return containsAny(insertedTableIds, parentTableIds) || (mayHaveRemovedParents && parentTableIds.length > 0);
+    }
+
+    /** Follows DDL of this transaction. A foreign key prevents later removals of its parents, but not the earlier ones. */
+    public void recordSchemaChange() {
+        for (TransactionPart part : parts.list()) {
+            part.mayHaveRemovedParents = part.mayHaveRemovedKeys;
+            mayHaveRemovedParents |= part.mayHaveRemovedKeys;
+        }
     }
 
     public Stream<LockId> streamHeldLocks() {
@@ -142,6 +152,8 @@ public final class RowParticipant implements Participant {
             insertedTableIds.add(tableId);
             part.insertedTableIds.add(tableId);
         }
+        part.mayHaveRemovedKeys |= call.isWrite()
+                && !(call.plan().write() instanceof WritePlan.Insert insert && insert.onConflict() == null);
         unsentCallCount++;
         long callBytes = call.countPackedBytes();
         unsentBytes += callBytes;
@@ -171,16 +183,17 @@ public final class RowParticipant implements Participant {
         return flush(UnaryOperator.identity());
     }
 
-    /** Like {@link #flush()}, for statements that may reference what flushed ones have inserted into {@code parentTableIds}. */
+    /** Like {@link #flush()}, for statements that may reference what flushed ones have changed in {@code parentTableIds}. */
     public LoopFuture<Void> flushChildren(int[] parentTableIds) {
-        List<StatementOptions.OpenPart> parentParts = listPartsInserting(parentTableIds);
+        List<StatementOptions.OpenPart> parentParts = listParentParts(parentTableIds);
         return flush(options -> options.withParentParts(parentParts));
     }
 
-    public List<StatementOptions.OpenPart> listPartsInserting(int[] tableIds) {
+    public List<StatementOptions.OpenPart> listParentParts(int[] parentTableIds) {
         return parts.list().stream()
-                .filter(part -> part.isLocked && part.hasWrites && containsAny(part.insertedTableIds, tableIds))
-                .map(part -> part.shardTransaction.toOpenPart())
+                .filter(part -> part.isLocked && part.hasWrites && parentTableIds.length > 0)
+                .filter(part -> part.mayHaveRemovedParents || containsAny(part.insertedTableIds, parentTableIds))
+                .map(part -> part.shardTransaction.toOpenPart(part.mayHaveRemovedParents))
                 .toList();
     }
 
@@ -271,6 +284,7 @@ public final class RowParticipant implements Participant {
         parts.clear();
         usedTableIds.clear();
         insertedTableIds.clear();
+        mayHaveRemovedParents = false;
         additionCount = 0;
         totalBytes = 0;
         return this;

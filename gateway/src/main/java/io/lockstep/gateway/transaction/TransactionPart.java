@@ -34,6 +34,12 @@ final class TransactionPart implements Consumer<ShardResult> {
 
     boolean hasWrites;
 
+    /** Whether it has had a write that can remove a primary key. */
+    boolean mayHaveRemovedKeys;
+
+    /** Whether its transaction has changed the schema after such a write, and so may have added a foreign key to those rows. */
+    boolean mayHaveRemovedParents;
+
     /** See {@link ShardResult#changeBytes}. */
     long changeBytes;
 
@@ -64,6 +70,8 @@ final class TransactionPart implements Consumer<ShardResult> {
         insertedTableIds.clear();
         isLocked = false;
         isGroup = false;
+        mayHaveRemovedKeys = false;
+        mayHaveRemovedParents = false;
         rollBackTo(0);
     }
 

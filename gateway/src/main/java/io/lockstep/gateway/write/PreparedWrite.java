@@ -262,7 +262,8 @@ public final class PreparedWrite implements ShardCall.Replanner {
         }
         ShardCall call = createCall(parameters);
         RowParticipant rows = session.coordinator().rows();
-        if (rows.hasInsertedInto(remoteParentIds) && (rows.getLockedKeys().size() > 1 || rows.isAdditionalKey(key))) {
+        if (rows.mayHaveChangedParents(remoteParentIds)
+                && (rows.getLockedKeys().size() > 1 || rows.isAdditionalKey(key))) {
             return rows.flush()
                     .thenCompose(_ -> {
                         session.transaction().enqueue(key, call);

@@ -246,9 +246,9 @@ final class RowStreamWriter {
 
     private boolean mayHaveParentInOtherPart() {
         int[] parentIds = write.getRemoteParentIds();
-        boolean hasInsertedParents =
-                getRows().hasInsertedInto(parentIds) || (write.isInsert() && Ints.contains(parentIds, write.tableId()));
-        return hasInsertedParents
+        boolean hasChangedParents = getRows().mayHaveChangedParents(parentIds)
+                || (write.isInsert() && Ints.contains(parentIds, write.tableId()));
+        return hasChangedParents
                 && Stream.concat(
                                         getRows().getLockedKeys().stream(),
                                         buffer.stream().map(BufferedRow::shardKey))

@@ -83,7 +83,7 @@ public sealed interface Operation {
      */
     record ListKeys(long catalogVersion, byte[] fromStorageKey) implements Operation {}
 
-    /** Sent by other shards. Returns one row per key: whether one of the open transactions {@code parts} has inserted it. */
+    /** Sent by other shards. Returns one row per key: whether the open transactions {@code parts} have left a row under it, or null if they have not changed it. */
     record FindUncommittedRows(long clientId, List<StatementOptions.OpenPart> parts, List<byte[]> storageKeys)
             implements Operation {}
 

@@ -89,7 +89,7 @@ public final class RequestBatchReader extends BatchReader<Operation> {
                 ? List.of()
                 : IntStream.range(0, partCount)
                         .mapToObj(_ -> new StatementOptions.OpenPart(
-                                input.readVarInt(), input.readVarLong(), input.readVarInt()))
+                                input.readVarInt(), input.readVarLong(), input.readVarInt(), input.readBoolean()))
                         .toList();
         return new StatementOptions(
                 timestamp, timeZone, waitTimeoutMillis, lockTimeoutMillis, sharedLocks, parentParts);

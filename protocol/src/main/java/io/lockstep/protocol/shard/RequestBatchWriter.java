@@ -141,6 +141,7 @@ final class RequestBatchWriter extends BatchWriter<Operation> {
             output.writeVarInt(parentParts.get(index).shardId());
             output.writeVarLong(parentParts.get(index).transactionId());
             output.writeVarInt(parentParts.get(index).statementCount());
+            output.writeBoolean(parentParts.get(index).mayHaveRemovedParents());
         }
     }
 

@@ -111,8 +111,8 @@ public final class ShardTransaction extends PendingRequest.Execute {
         return statementCount;
     }
 
-    public StatementOptions.OpenPart toOpenPart() {
-        return new StatementOptions.OpenPart(shardId, transactionId, statementCount);
+    public StatementOptions.OpenPart toOpenPart(boolean mayHaveRemovedParents) {
+        return new StatementOptions.OpenPart(shardId, transactionId, statementCount, mayHaveRemovedParents);
     }
 
     /** Returns whether a request has run under the lock, and the transaction has not ended since. */

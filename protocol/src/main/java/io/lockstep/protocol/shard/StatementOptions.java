@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitTimeoutMillis the limit for checking references on other shards and for a cut to cover them
  * @param lockTimeoutMillis the limit for acquiring the locks, or 0 for none
  * @param sharedLocks row locks that do not block the request, because its own session holds them without having written
- * @param parentParts transactions of the same client whose inserted rows count as parents, because they commit together with the request
+ * @param parentParts transactions of the same client whose changes decide which parents exist, because they commit together with the request
  */
 public record StatementOptions(
         long transactionTimestamp,
@@ -21,12 +21,21 @@ public record StatementOptions(
         int lockTimeoutMillis,
         @Nullable List<LockId> sharedLocks,
         List<OpenPart> parentParts) {
-    /** The first {@code statementCount} statements of an open {@link ShardTransaction}. */
-    public record OpenPart(int shardId, long transactionId, int statementCount) {}
+    /**
+     * The first {@code statementCount} statements of an open {@link ShardTransaction}.
+     *
+     * @param mayHaveRemovedParents whether they may have removed committed rows before their own transaction added a foreign key to them
+     */
+    public record OpenPart(int shardId, long transactionId, int statementCount, boolean mayHaveRemovedParents) {}
 
     public StatementOptions(
             long transactionTimestamp, @Nullable String timeZone, int waitTimeoutMillis, int lockTimeoutMillis) {
         this(transactionTimestamp, timeZone, waitTimeoutMillis, lockTimeoutMillis, null, List.of());
+    }
+
+    /** Returns whether a committed parent row may be absent for this request. */
+    public boolean mayHaveRemovedParents() {
+        return !parentParts.isEmpty() && parentParts.stream().anyMatch(OpenPart::mayHaveRemovedParents);
     }
 
     public StatementOptions withSharedLocks(List<LockId> locks) {

@@ -53,7 +53,7 @@ public final class Execution implements RowTask {
     private boolean countsBuffers;
     private long requiredBytes;
     private boolean isFinished;
-    private boolean hasOutdatedPrepares;
+    private boolean mayHaveRemovedParents;
 
     public Execution(RandomGenerator secretRandom) {
         this.secretRandom = secretRandom;
@@ -88,13 +88,13 @@ public final class Execution implements RowTask {
         joinedWriteSets = writeSets;
     }
 
-    /** Sets whether the shard has an open prepare entry from an earlier catalog version. */
-    public void setHasOutdatedPrepares(boolean hasAny) {
-        hasOutdatedPrepares = hasAny;
+    /** Sets whether a parent row may have been removed, before its foreign key existed, by changes that the run does not see. */
+    public void setMayHaveRemovedParents(boolean isPossible) {
+        mayHaveRemovedParents = isPossible;
     }
 
-    boolean hasOutdatedPrepares() {
-        return hasOutdatedPrepares;
+    boolean mayHaveRemovedParents() {
+        return mayHaveRemovedParents;
     }
 
     /** Drops all references to the request. */

@@ -142,10 +142,10 @@ final class RowWriter {
         if (reference.isLocal() || execution.writeSet().hasWritten(parentKey)) {
             return !context.rows().contains(parentKey);
         }
-        // No lock covers this parent, so a prepare entry may have inserted it, or deleted it before the foreign key
-        // existed.
+        // No lock covers this parent, so a prepare entry or another part of this transaction may have inserted it, or
+        // deleted it before the foreign key existed.
         if (parentShardId == context.shardId()
-                && !execution.hasOutdatedPrepares()
+                && !execution.mayHaveRemovedParents()
                 && context.rows().contains(parentKey)) {
             return false;
         }

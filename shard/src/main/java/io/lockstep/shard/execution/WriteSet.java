@@ -128,12 +128,15 @@ public final class WriteSet implements RowReader {
         return previous != null ? previous.startPosition() : getPartStart();
     }
 
-    /** Returns whether the first {@code keptStatementCount} statements have left a row under {@code key}. No run may be active. */
-    public boolean hasStoredRow(RowKey key, int keptStatementCount) {
+    /**
+     * Returns whether the first {@code keptStatementCount} statements have left a row under {@code key}, or null if they have
+     * not changed it. No run may be active.
+     */
+    public @Nullable Boolean findRowExistence(RowKey key, int keptStatementCount) {
         long endPosition = keptStatementCount < statementCount()
                 ? statementStarts.getLong(keptStatementCount)
                 : changes.getEndPosition();
-        return changes.find(key, endPosition, change) != ChangeBuffer.NOT_FOUND && change.hasAfter();
+        return changes.find(key, endPosition, change) == ChangeBuffer.NOT_FOUND ? null : change.hasAfter();
     }
 
     boolean hasWritten(RowKey key) {

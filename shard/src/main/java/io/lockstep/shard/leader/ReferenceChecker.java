@@ -8,6 +8,7 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.shard.execution.RemoteReference;
@@ -71,9 +72,11 @@ final class ReferenceChecker {
     }
 
     /** Asks the shards of {@code references}, and later calls {@code callback} once. */
-    void check(List<RemoteReference> references, long catalogVersion, int timeoutMillis, Callback callback) {
+    void check(List<RemoteReference> references, long catalogVersion, StatementOptions options, Callback callback) {
         requestCounter.increment();
-        new Check(references, catalogVersion, callback).start(timeoutMillis);
+        // A page of committed keys would include those that the transaction has removed.
+        boolean loadsKeys = !options.mayHaveRemovedParents();
+        new Check(references, catalogVersion, loadsKeys, callback).start(options.waitTimeoutMillis());
     }
 
     private void awaitCoverage(int shardId, long index, Runnable task) {
@@ -104,6 +107,7 @@ final class ReferenceChecker {
     private final class Check {
         private final List<RemoteReference> references;
         private final long catalogVersion;
+        private final boolean loadsKeys;
         private final Callback callback;
         private final Map<Integer, Set<ByteKey>> unansweredKeysByShard = new TreeMap<>();
         private final Map<Integer, Long> requiredIndexByShard = new TreeMap<>();
@@ -111,9 +115,10 @@ final class ReferenceChecker {
         private Cancellable timer = Cancellable.NONE;
         private boolean finished;
 
-        Check(List<RemoteReference> references, long catalogVersion, Callback callback) {
+        Check(List<RemoteReference> references, long catalogVersion, boolean loadsKeys, Callback callback) {
             this.references = references;
             this.catalogVersion = catalogVersion;
+            this.loadsKeys = loadsKeys;
             this.callback = callback;
         }
 
@@ -162,7 +167,9 @@ final class ReferenceChecker {
             if (requiredIndexByShard.isEmpty()) {
                 for (RemoteReference reference : references) {
                     coveredKeys.add(new ByteSlice().wrap(reference.cacheKey()));
-                    loader.recordMiss(reference, catalogVersion);
+                    if (loadsKeys) {
+                        loader.recordMiss(reference, catalogVersion);
+                    }
                 }
                 finish(references.getFirst(), null);
             } else if (!finished) {

@@ -28,7 +28,10 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.storage.ByteKey;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
@@ -198,7 +201,8 @@ final class TransactionStep {
                 plans,
                 transaction.writeSet,
                 context.services.loop.random().nextLong());
-        execution.setHasOutdatedPrepares(context.prepares.hasOutdatedPrepares());
+        execution.setMayHaveRemovedParents(
+                context.prepares.hasOutdatedPrepares() || operation.options().mayHaveRemovedParents());
         if (!joinedTransactions.isEmpty()) {
             execution.joinWriteSets(
                     joinedTransactions.stream().map(other -> other.writeSet).toList());
@@ -262,15 +266,34 @@ final class TransactionStep {
             return;
         }
         acquireDeferredLocks();
-        UncommittedParents.removeFound(
+        UncommittedParents.findChangedParents(
                         context.services.otherShards,
                         request.message.clientId(),
                         operation.options().parentParts(),
                         unknown)
-                .addCallbacks(remaining -> checkCommittedParents(execution, remaining), failure -> {
+                .addCallbacks(existenceByKey -> checkChangedParents(execution, unknown, existenceByKey), failure -> {
                     execution.failAt(unknown.getFirst().statementIndex(), SqlException.convertFailure(failure));
                     checkSchema(execution);
                 });
+    }
+
+    private void checkChangedParents(
+            Execution execution, List<RemoteReference> unknown, Map<ByteKey, Boolean> existenceByKey) {
+        if (isAborted()) {
+            return;
+        }
+        List<RemoteReference> unchanged = new ArrayList<>();
+        for (RemoteReference reference : unknown) {
+            Boolean exists = existenceByKey.get(reference.storageKey());
+            if (exists == null) {
+                unchanged.add(reference);
+            } else if (!exists) {
+                execution.failAt(
+                        reference.statementIndex(), reference.violation().get());
+                break;
+            }
+        }
+        checkCommittedParents(execution, unchanged);
     }
 
     private void checkCommittedParents(Execution execution, List<RemoteReference> unknown) {
@@ -283,10 +306,7 @@ final class TransactionStep {
         }
         acquireDeferredLocks();
         context.services.references.check(
-                unknown,
-                context.log.catalogVersion(),
-                operation.options().waitTimeoutMillis(),
-                (statementIndex, error) -> {
+                unknown, context.log.catalogVersion(), operation.options(), (statementIndex, error) -> {
                     if (error != null) {
                         execution.failAt(statementIndex, error);
                     }

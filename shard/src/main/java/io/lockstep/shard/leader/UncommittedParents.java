@@ -19,13 +19,14 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.ByteSlice;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Lets a row reference a parent that another part of its own transaction has inserted. Both parts commit, or neither. */
+/** Checks a reference against the parents that the other parts of its own transaction have inserted or removed. All parts commit, or none. */
 final class UncommittedParents {
     private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
@@ -41,15 +42,15 @@ final class UncommittedParents {
         this.transactions = transactions;
     }
 
-    /** Returns those of {@code references} whose parent none of {@code parts} has inserted. */
-    static LoopFuture<List<RemoteReference>> removeFound(
+    /** Returns, for each parent key of {@code references} that {@code parts} have changed, whether it has a row. */
+    static LoopFuture<Map<ByteKey, Boolean>> findChangedParents(
             ShardClient client,
             long clientId,
             List<StatementOptions.OpenPart> parts,
             List<RemoteReference> references) {
         SetMultimap<Integer, ByteKey> keysByShardId = LinkedHashMultimap.create();
         references.forEach(reference -> keysByShardId.put(reference.shardId(), reference.storageKey()));
-        Set<ByteKey> foundKeys = new HashSet<>();
+        Map<ByteKey, Boolean> existenceByKey = new HashMap<>();
         List<LoopFuture<Void>> requests = new ArrayList<>();
         Multimaps.index(parts, StatementOptions.OpenPart::shardId).asMap().forEach((parentShardId, shardParts) -> {
             List<ByteKey> keys = List.copyOf(keysByShardId.get(parentShardId));
@@ -58,24 +59,23 @@ final class UncommittedParents {
                         clientId,
                         List.copyOf(shardParts),
                         keys.stream().map(ByteKey::bytes).toList());
-                requests.add(
-                        client.call(parentShardId, find).thenAccept(result -> addFoundKeys(keys, result, foundKeys)));
+                requests.add(client.call(parentShardId, find)
+                        .thenAccept(result -> addChangedKeys(keys, result, existenceByKey)));
             }
         });
-        return LoopFuture.allOf(requests)
-                .thenApply(_ -> references.stream()
-                        .filter(reference -> !foundKeys.contains(reference.storageKey()))
-                        .toList());
+        return LoopFuture.allOf(requests).thenApply(_ -> existenceByKey);
     }
 
-    private static void addFoundKeys(List<ByteKey> keys, ShardResult result, Set<ByteKey> foundKeys) {
+    private static void addChangedKeys(List<ByteKey> keys, ShardResult result, Map<ByteKey, Boolean> existenceByKey) {
         if (result.error() != null) {
             throw new SqlException(result.error());
         }
         List<Object[]> rows = result.statements().getFirst().decodeRows();
-        IntStream.range(0, keys.size())
-                .filter(index -> (Boolean) rows.get(index)[0])
-                .forEach(index -> foundKeys.add(keys.get(index)));
+        for (int index = 0; index < keys.size(); index++) {
+            if (rows.get(index)[0] instanceof Boolean exists) {
+                existenceByKey.put(keys.get(index), exists);
+            }
+        }
     }
 
     /** Needs no confirmation of the leadership, since those transactions can commit only under this leader. */
@@ -103,9 +103,12 @@ final class UncommittedParents {
             key.setToStorageKey(new ByteSlice().wrap(storageKey));
             rows.add(new Object[] {
                 IntStream.range(0, writeSets.size())
-                        .anyMatch(index -> writeSets
+                        .mapToObj(index -> writeSets
                                 .get(index)
-                                .hasStoredRow(key, find.parts().get(index).statementCount()))
+                                .findRowExistence(key, find.parts().get(index).statementCount()))
+                        .filter(Objects::nonNull)
+                        .findAny()
+                        .orElse(null)
             });
         }
         responder.accept(new ShardResult(shardId, 0, false, List.of(StatementResult.ofRows(rows)), null));

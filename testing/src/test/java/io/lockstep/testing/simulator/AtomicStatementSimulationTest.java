@@ -11,6 +11,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Statements and blocks with many shard key values are atomic under the default settings. */
 class AtomicStatementSimulationTest extends ScriptedSimulationBase {
     private static final String REPRICE_SQL = "UPDATE products SET price = price + 1";
+    private static final String CREATE_OFFERS_SQL =
+            "CREATE TABLE offers (id int PRIMARY KEY, seller_id int REFERENCES sellers)";
 
     private ScriptedSession writer;
     private ScriptedSession reader;
@@ -101,6 +103,46 @@ class AtomicStatementSimulationTest extends ScriptedSimulationBase {
         assertThat(writer.query("INSERT INTO reviews VALUES (11, 2)")).isEqualTo("ERROR 23503");
     }
 
+    /** Child 5 has the shard key value of its parent, and the others are on all shards. */
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE FROM sellers WHERE id = 5", "UPDATE sellers SET id = 500 WHERE id = 5"})
+    void childCannotReferenceAParentThatWasRemovedBeforeTheForeignKey(String removalSql) {
+        createSellers();
+        writer.execute("BEGIN", removalSql, CREATE_OFFERS_SQL, "INSERT INTO offers VALUES (0, 6)", "SAVEPOINT s");
+
+        for (int id = 1; id <= 20; id++) {
+            assertThat(writer.query("INSERT INTO offers VALUES (" + id + ", 5)"))
+                    .isEqualTo("ERROR 23503");
+            writer.execute("ROLLBACK TO s");
+        }
+        assertThat(writer.query("INSERT INTO offers SELECT g, 5 FROM generate_series(10, 20) g"))
+                .isEqualTo("ERROR 23503");
+    }
+
+    @Test
+    void hiddenLoadCannotReferenceAParentThatWasRemovedBeforeTheForeignKey() {
+        createSellers();
+        writer.execute("BEGIN", "DELETE FROM sellers WHERE id = 5", CREATE_OFFERS_SQL);
+
+        assertThat(writer.query("INSERT INTO offers SELECT g, 5 FROM generate_series(10, 20000) g"))
+                .isEqualTo("ERROR 23503");
+    }
+
+    @Test
+    void parentKeysAreNotLoadedWhileTheirRemovalIsUncommitted() {
+        createSellers();
+        writer.execute("BEGIN", "DELETE FROM sellers WHERE id = 5", CREATE_OFFERS_SQL);
+        for (int id = 100; id < 500; id++) {
+            writer.execute("INSERT INTO offers VALUES (" + -id + ", " + id + ")");
+        }
+        writer.execute("COMMIT");
+
+        for (int id = 1; id <= 20; id++) {
+            assertThat(writer.query("INSERT INTO offers VALUES (" + id + ", 5)"))
+                    .isEqualTo("ERROR 23503");
+        }
+    }
+
     @Test
     void rollbackToASavepointUndoesTheWritesUnderEveryKey() {
         insertProducts(20);
@@ -117,6 +159,11 @@ class AtomicStatementSimulationTest extends ScriptedSimulationBase {
         writer.execute("BEGIN; TRUNCATE events; INSERT INTO events SELECT generate_series(1, 20000)", "ROLLBACK");
 
         assertThat(reader.execute("TABLE events")).isEqualTo("0");
+    }
+
+    private void createSellers() {
+        writer.execute(
+                "CREATE TABLE sellers (id int PRIMARY KEY)", "INSERT INTO sellers SELECT generate_series(1, 499)");
     }
 
     private void insertProducts(int rowCount) {
