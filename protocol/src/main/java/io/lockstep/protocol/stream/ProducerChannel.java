@@ -67,6 +67,11 @@ final class ProducerChannel {
         return watermark == null ? lastFrameCut : Math.max(lastFrameCut, watermark.getCut());
     }
 
+    /** Returns whether a frame or a watermark has arrived since the channel was opened. */
+    boolean hasDelivered() {
+        return watermark != null || lastFrameCut != Long.MIN_VALUE;
+    }
+
     void recordFrame(Frame frame) {
         lastFrameCut = frame.cut();
     }

@@ -190,8 +190,10 @@ public final class StreamSubscriber {
         }
         if (!link.acceptMessage(progress, tickCount)) {
             // A missing message may have had a frame of any stream, or have ended its empty frames by a Follow.
+            // A channel that has delivered nothing implies no empty cut, and is left to the probes. Reopening it would
+            // discard its frames in transit, and their copies would cause the next loss on a congested link.
             List.copyOf(channels.values()).stream()
-                    .filter(channel -> channel.nodeId == sender.nodeId() && channel.isOpen())
+                    .filter(channel -> channel.nodeId == sender.nodeId() && channel.hasDelivered())
                     .forEach(channel -> channel.owner.onGap(channel));
         }
         for (StreamMessage.Follow follow : progress.follows()) {
