@@ -78,4 +78,12 @@ clusters ran. The versions alternated, three runs each, before the last three ru
 | Stopped for 50 of every 100 ms | 103; 100; 122 | 122; 111; 126 | 155; 118; 130 | 127; 81; 147 |
 
 **At half speed nothing improved in this test:** the write p99 stayed at 40 to 70 ms for about five seconds in both versions. Some writes wait as long as
-the node leads any shard, and its share needed two further halvings of 2 s each to reach zero. So a delay of twice the threshold now halves it every 0.5 s.
+the node leads any shard, and its share needed two further halvings of 2 s each to reach zero. So a delay of twice the threshold now halves it every 0.5 s. In one later
+run, at 8,000 operations per second on four busy cores, the share fell from 50% to zero in 1.2 s, and the write p99 was above 10 ms for three seconds. The target of 2 s is not shown.
+
+## What remains
+
+- A shard with an open interactive transaction leaves a hung disk only after 2 s, plus the 0.5 s that it then waits for that transaction. The benchmark has no such transactions.
+- A node in its first minute gets leaderships while its code is cold, and its delay does not count. Its share should start at zero and rise.
+- The JDBC driver and the benchmark choose nodes by their own latency, and do not know the shares.
+- No single schedule has combined these faults under load and checked the recorded history.
