@@ -59,6 +59,32 @@ a script, and the replay of the remaining values after DDL. `per_key` remains on
 - **A child finds its uncommitted parent by asking the parent's transaction.** Both commit together, so no cut needs to cover the parent first.
 - **A cost:** small `per_key` writes of several values held no lock while they waited, and now can deadlock as in PostgreSQL.
 
+## Measurements
+
+Three nodes on six cores of an otherwise idle 32-core machine.
+
+**Transactions of one value.** The saturated benchmark (10,000 customers, 768 write connections, 25 s of warm-up, 15 s measured), alternating between commit 7ebb22b4 and that commit
+with only this work:
+
+| | Reads/s, in the order of the runs | Median |
+| --- | --- | --- |
+| Before | 328,582; 290,423; 364,110 | 328,582 |
+| After | 377,558; 284,730; 341,235 | 341,235 |
+
+No loss shows, but the runs vary by 12%, so they cannot rule out one of 3%.
+
+**Transactions of several values.** One run of `bench/time-transactions.sh`, with 3 s for each cell. Lockstep and an unreplicated PostgreSQL ran at the same time on separate cores but one disk,
+and Lockstep was cold in the first rows: its single value took 16 ms there and 4.5 ms later. So only the rows with a hot row, which ran last, are worth comparing.
+
+| Values, the last one hot | Lockstep: one client, median | 256 clients | PostgreSQL: one client, median | 256 clients |
+| --- | --- | --- | --- | --- |
+| 1 | 4.5 ms | 7,670/s | 0.8 ms | 310/s |
+| 2 | 15.0 ms | 3,389/s | 0.8 ms | 316/s |
+| 10 | 8.8 ms | 1,640/s | 1.3 ms | 327/s |
+
+Without a hot row, 1, 2 and 10 values gave 1,309, 798 and 780/s, against PostgreSQL's 5,090, 6,213 and 2,335/s. The target was twice the latency and half the throughput of one value. Two values
+miss both in the table. The wait for a cut is the likely cause; a direct acknowledgement of the prepares by the controller would shorten it.
+
 ## What the checker found
 
 A reference check took a short cut when the parent happened to be on the child's own shard: it read the row without a lock or a request, and so missed a parent that a committed
