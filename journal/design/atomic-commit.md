@@ -92,3 +92,5 @@ prepare had inserted. 39 of the first 40 seeds failed. The same path could have 
 
 A rollback to a savepoint travels with its shard transaction's next request. A value that another one's request committed never sent one, so its undone writes committed. The transfers have no
 savepoints and missed that; `TransactionWorkload` found it in 3 of 30 seeds.
+
+On three real processes, 15,350 transfers over three accounts ran while one node was killed. All 622 sums of the table and 622 of a view were zero, and no lock remained.
