@@ -32,13 +32,30 @@ The fan-out therefore remains for an index on sellers with such a filter.
 
 ## Measurements
 
-One node of 8g on four cores of a busy machine, with 4 million orders, 3 million of one product. One run each, from the last repricing to its token read.
+One node of 16g on six cores of an otherwise idle machine, with 5,000 customers and 3.25 million orders, 3 million of one product. The commits e42f2ae1 and a0eddfa4 alternated three times.
+Reads are `pgbench -M prepared` with 48 connections on other cores, for 3 s after a warm-up of 2 s, in thousands per second.
 
-| Repricings | Flat | These layouts |
+| | Flat | These layouts |
 | --- | --- | --- |
-| 1 | 12.0 s | 13 ms |
-| 100 at 10/s | 14.8 s | 5 ms, with a page p99 of 3 ms |
-| 1,000 at 100/s | Not run | 1 ms, with a page p99 of 4 ms |
+| From a repricing to the token read of the sorted view, twice per run | 7.1, 6.3; 4.7, 4.6; 5.0, 4.6 s | 23, 6; 7, 9; 13, 8 ms |
+| Order history, whose layout is unchanged | 181; 184; 166 | 156; 199; 182 |
+| Seller dashboard, whose layout is unchanged | 179; 193; 193 | 158; 173; 186 |
+| Sorted by price, any seller | 197; 209; 209 | 144; 156; 183 |
+| Sorted by price, the best seller | 192; 222; 215 | 123; 144; 133 |
+| Price drops of a customer, of which there are none | 205; 256; 222 | 106; 101; 105 |
+
+So reads of the two new layouts are a quarter to a half slower. The ranges of the standard pages overlap, but the dashboard's median is a tenth lower, and runs this short cannot
+exclude such a loss. Their read path gained only tests for a null grouping.
+
+With 20,000 customers and 4 million orders, on four cores of a busy machine, one run each. The page p99 is that of sessions which have seen the new price in another view.
+
+| View | One repricing | 100 at 10/s: the last one; page p99 |
+| --- | --- | --- |
+| Sorted by price | 13 ms | 5 ms; 3 ms |
+| Sum by seller, which stays flat | 5 ms | 2 ms; 1 ms |
+| Filtered by price | 209 ms | 332 ms; **469 ms** |
+
+The filtered view misses the target of 100 ms. Its 266 customers with at least 512 orders hold 144,000 orders of that product, which are still rewritten.
 
 ## What remains
 
@@ -46,4 +63,6 @@ One node of 8g on four cores of a busy machine, with 4 million orders, 3 million
   with code that the audit does not share.
 - A product that is spread over many keys, as in an index on (customer, price), has only small groups. Sorting small keys in the read would remove that fan-out.
 - An index gets one of the two layouts, not both. `CREATE` gives no notice of a fan-out that remains.
-- A filter on a large key could be applied to whole groups.
+- A filter on large keys still has the fan-out above. Most of those rows fail the filter before and after, and have few distinct (product, quantity, paid price) values, so the projector
+  could test each such group once. A higher threshold would also work, and make reads skip more rows.
+- An index whose groups are always small, such as order lines by the time of their order, pays for the counting and gains nothing. We have not measured that cost.
