@@ -33,7 +33,10 @@ for false alarms through all their faults.
 ## Measurements
 
 `ChecksumSimulationTest` alters, empties and doubles a frame, loses a price change, and alters a shard's stream to one projector. Each is named or recorded within 10 s.
-These faults were not planted on real processes, and the CPU cost of the sums was not measured by itself.
+These faults were not planted on real processes.
+
+Six nodes of four cores on one 32-core virtual AMD EPYC served 94,000 reads/s and 7,000 writes/s over 5 million orders. In three alternating runs they used 188, 180 and 171 s of CPU in 10 s without the sums, and
+194, 182 and 187 s with them and the [compression of cold blocks](view-capacity.md), which were not measured separately. The ranges overlap, but every pair is higher, by 1 to 9%. The latency limits held in all runs.
 
 ## What remains
 

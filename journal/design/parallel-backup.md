@@ -26,13 +26,14 @@ a table that is small there is finished in one part.
 
 ## Measurements
 
-2.3 million rows in 16 shards on three nodes, four backups with each release. Client and nodes shared four cores of a busy machine, so only the CPU times are comparable. The client's include the start of its JVM.
+About 6 million rows in 64 shards, on six nodes of four cores and 8g on one 32-core virtual AMD EPYC. Three alternating starts, with two backups after each. The times include the start of the client's JVM.
 
-| CPU, s | Previous release | Parallel |
+| | One connection | Parallel, 16 connections |
 | --- | --- | --- |
-| Client | 7.8; 8.6; 8.1; 8.0 | 9.4; 9.7; 9.4; 9.3 |
-| Nodes | 6.8; 6.7; 6.1; 6.6 | 4.8; 3.9; 5.2; 4.3 |
+| Time, s | 9.8; 8.9; 9.5; 9.1; 10.4; 10.0 | 3.9; 3.3; 3.4; 3.1; 4.0; 3.4 |
+| User CPU of the client, s | 11.3 to 12.4 | 15.2 to 17.2 |
 
-The total is about the same, and now divides among cores and nodes. At 4 µs per row, a client of 16 cores would save 2.3 billion rows in 10 minutes; that is an extrapolation.
+That is 2.8 times as fast, in a run too short to keep 16 connections busy. At the measured 1.8 million rows/s, 2.3 billion rows would take 21 minutes; that is an extrapolation. In a smaller test on a busy
+machine, the nodes used 3.9 to 5.2 s of CPU instead of 6.1 to 6.8, because the gateway no longer converts rows.
 
 A restore already loads in parallel, but still cannot resume.

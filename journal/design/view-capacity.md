@@ -40,8 +40,8 @@ library cannot be loaded. We use its decoder that ignores trailing bytes, which 
 A checkpoint under load mostly rewrites the same chunks, about five per transaction over all replicas. Compressing those would cost about 4% of the CPU at the full load, by the times above, so a block is compressed
 only when it is first stored or when compaction moves it.
 
-After a load of 2 million orders into three nodes, the views' files took 186 to 205 MiB per node, against 253 to 258 with the previous release. The nodes used 160 s of CPU for the load, against 161. That is
-one load each, and includes the other changes of this release. The effect on reads that miss the cache was not measured.
+After a load of 2 million orders into three nodes, the views' files took 186 to 205 MiB per node, against 253 to 258 with the previous release. The nodes used 160 s of CPU for the load, against 161. That includes
+the other changes of this release. With the compression as the only change of the files, three copies of the views of 5 million orders took 1,779 MiB instead of 2,110, or 16% less. Both are one load each. The effect on reads that miss the cache was not measured.
 
 **This does not reach 350 bytes.** Three copies of the views alone stay above it. A columnar format for cold chunks, without the second copy of the index key and with delta-coded
 ids and timestamps, is the next step; the information in a row is about 14 bytes.
