@@ -21,11 +21,21 @@ Our first plan was to batch reads per peer and to pass their rows through undeco
 and a replica writes the client's DataRow messages. The two frames per read of the real cluster came from its rate. With 1,000 reads a second per loop,
 spread over seven peers, no two meet in one iteration.
 
-## Spacing the batches
+## Spacing the batches, which failed
 
-So only waiting makes batches. `ReplicaLink` sends at most four per round trip, and waits at most 0.5 ms. A lone connection never waits, since its next read
-comes a round trip later. That helps where one loop has thousands of reads a second for one peer, as a [sidecar](sidecar-gateways.md) does. In
-`ViewRoutingTest`, 10,000 reads a second over a round trip of 2.3 ms take under 0.3 frames each instead of one.
+So only waiting makes larger batches. Commit dbcacba5 sent at most four per round trip, and waited at most 0.5 ms. In the simulator, that cost 0.1 ms. We then
+ran one [sidecar](sidecar-gateways.md) against one server, with TLS, a round trip of 2.3 ms and 10,000 unpipelined reads a second. Other programs overloaded the
+machine. The builds alternated six times.
+
+| | Without spacing | With it |
+| --- | --- | --- |
+| Frames from the sidecar per read | 0.24; 0.16; 0.16; 0.14; 0.20; 0.19 | 0.13; 0.10; 0.07; 0.03; 0.10; 0.08 |
+| The server's loop time per read, us | 17.4; 10.5; 12.3; 12.5; 13.2; 13.2 | 11.3; 12.9; 12.4; 11.5; 12.2; 12.0 |
+| Order history p50, ms | 3.3; 6.2; 5.3; 8.4; 3.8; 4.9 | 4.5; 6.4; 10.5; 786; 4.7; 6.9 |
+| Its p99 | 9; 64; 42; 237; 23; 71 | 22; 89; 358; 1,090; 29; 113 |
+
+It halved the frames, but saved under a tenth of the CPU, and the latency was worse in every pair. Probably the timer is one more wake-up that waits for a
+busy core. We removed it; an idle machine was not measured.
 
 ## Choosing the replica
 
@@ -34,7 +44,7 @@ comes a round trip later. That helps where one loop has thousands of reads a sec
 | Design | Mean / p99, ms | Requests per read |
 | --- | --- | --- |
 | Before: one replica, avoided for 1 s after a hedge beats it; hedge after 4 times the mean | 3.2 / 13 | 1.01 |
-| Spaced batches; choose by smoothed latency and silence; the same hedge | 3.3 / 14 | 1.01 |
+| Spaced batches, as in the rows below; choose by smoothed latency and silence; the same hedge | 3.3 / 14 | 1.01 |
 | Hedge after 3 times the mean | 3.2 / 12 | 1.02 |
 | **Hedge after twice the mean** | 3.2 / 9 | 1.05 |
 

@@ -29,9 +29,7 @@ import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.type.SqlType;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
@@ -205,22 +203,6 @@ class ViewRoutingTest {
         requestNodeIds.clear();
         readDistinctPages(1000, Duration.ofMillis(1));
         assertThat(requestNodeIds.count(slowNodeId)).isGreaterThan(700);
-    }
-
-    @Test
-    void frequentReadsOverASlowNetworkShareBatches() {
-        simulation.network().setConditions(new NetworkConditions(Duration.ofMillis(2), 0, 0, 0, Duration.ZERO));
-        Set<Long> batchNanos = new HashSet<>();
-        simulation.network().setInterceptor((_, _, message) -> {
-            if (message instanceof RpcEndpoint.Request(long _, ViewMessage.Read _)) {
-                batchNanos.add(simulation.nowNanos());
-            }
-            return message;
-        });
-
-        readDistinctPages(1000, Duration.ofNanos(100_000));
-
-        assertThat(batchNanos).hasSizeLessThan(300);
     }
 
     private void readDistinctPages(int count, Duration interval) {

@@ -1,6 +1,5 @@
 package io.lockstep.protocol.view.client;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,17 +10,11 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
-import io.lockstep.runtime.async.CoalescingTask;
 import io.lockstep.runtime.rpc.RpcEndpoint;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The reads of one event loop to one view node. It spaces their batches, so that frequent reads share a frame in each
- * direction, and estimates how long the node takes to answer. See journal/design/forwarded-reads.md.
- */
+/** The reads of one event loop to one view node, and how long that takes to answer. See journal/design/forwarded-reads.md. */
 final class ReplicaLink {
     private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
     private static final int SMOOTHING_SAMPLE_COUNT = 8;
@@ -31,12 +24,6 @@ final class ReplicaLink {
 
     /** An avoided node yields no samples, so its estimate halves this often until it is tried again. */
     private static final long HALF_LIFE_NANOS = MILLISECONDS.toNanos(250);
-
-    private static final int BATCHES_PER_ROUND_TRIP = 4;
-    private static final long MAX_BATCH_INTERVAL_NANOS = MICROSECONDS.toNanos(500);
-
-    /** A timer costs about as much as a frame. */
-    private static final long MIN_BATCH_DELAY_NANOS = MICROSECONDS.toNanos(50);
 
     private static final long PENALTY_NANOS = SECONDS.toNanos(1);
     private static final long UNAVAILABLE_NANOS = SECONDS.toNanos(10);
@@ -55,15 +42,12 @@ final class ReplicaLink {
     private final EventLoop loop;
     private final Address address;
     private final boolean isLocal;
-    private final List<Call> unsentCalls = new ArrayList<>();
-    private final CoalescingTask flushTask = new CoalescingTask(this::runWhenBatchIsDue, this::sendBatch);
     private int sentCallCount;
     private long averageNanos;
 
     /** The last response, or the first request after the link was idle. */
     private long progressNanos;
 
-    private long nextBatchNanos;
     private long penaltyEndNanos;
     private long unavailableEndNanos;
 
@@ -77,7 +61,6 @@ final class ReplicaLink {
         int lane = isLocal ? own.lane() : Math.floorMod(own.lane() + own.nodeId(), NodeRuntime.LANE_COUNT);
         address = Service.VIEW_READ.addressOn(nodeId, lane);
         progressNanos = loop.nowNanos();
-        nextBatchNanos = progressNanos;
         penaltyEndNanos = progressNanos;
         unavailableEndNanos = progressNanos;
     }
@@ -86,11 +69,17 @@ final class ReplicaLink {
         return isLocal;
     }
 
-    /** Sends {@code read} with the next batch. */
+    /** The calls of one loop iteration share a frame. */
     Cancellable call(ViewMessage.Read read, Caller caller) {
-        Call call = new Call(read, caller);
-        unsentCalls.add(call);
-        flushTask.schedule();
+        long nowNanos = loop.nowNanos();
+        if (sentCallCount == 0) {
+            averageNanos = estimateLatencyNanos(nowNanos);
+            progressNanos = nowNanos;
+        }
+        sentCallCount++;
+        Call call = new Call(caller, nowNanos);
+        call.rpcCall =
+                rpc.call(address, read, CALL_TIMEOUT_NANOS, call, () -> call.accept(NO_RESPONSE), call::onKeepAlive);
         return call;
     }
 
@@ -112,28 +101,6 @@ final class ReplicaLink {
         return unavailableEndNanos - nowNanos > 0;
     }
 
-    private void runWhenBatchIsDue(Runnable task) {
-        long delayNanos = nextBatchNanos - loop.nowNanos();
-        if (isLocal || delayNanos < MIN_BATCH_DELAY_NANOS) {
-            loop.executeAfterEvents(task);
-        } else {
-            loop.schedule(delayNanos, task);
-        }
-    }
-
-    private void sendBatch() {
-        long nowNanos = loop.nowNanos();
-        if (sentCallCount == 0) {
-            averageNanos = estimateLatencyNanos(nowNanos);
-            progressNanos = nowNanos;
-        }
-        nextBatchNanos = nowNanos + Math.min(averageNanos / BATCHES_PER_ROUND_TRIP, MAX_BATCH_INTERVAL_NANOS);
-        for (Call call : unsentCalls) {
-            call.send(nowNanos);
-        }
-        unsentCalls.clear();
-    }
-
     private void recordResponse(Message response, long sentNanos) {
         sentCallCount--;
         progressNanos = loop.nowNanos();
@@ -150,23 +117,13 @@ final class ReplicaLink {
 
     /** A cancelled call still awaits its response, because that shows when a slow node has recovered. */
     private final class Call implements Cancellable, Consumer<Message> {
-        private final ViewMessage.Read read;
+        private final long sentNanos;
         private @Nullable Caller caller;
         private Cancellable rpcCall = Cancellable.NONE;
-        private long sentNanos;
 
-        Call(ViewMessage.Read read, Caller caller) {
-            this.read = read;
+        Call(Caller caller, long sentNanos) {
             this.caller = caller;
-        }
-
-        void send(long nowNanos) {
-            if (caller != null) {
-                sentNanos = nowNanos;
-                sentCallCount++;
-                rpcCall =
-                        rpc.call(address, read, CALL_TIMEOUT_NANOS, this, () -> accept(NO_RESPONSE), this::onKeepAlive);
-            }
+            this.sentNanos = sentNanos;
         }
 
         @Override
