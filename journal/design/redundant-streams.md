@@ -29,6 +29,10 @@ travel as watermarks, and a stream follows the highest of its channels' (`Combin
 A closed channel opens when its replica is three cuts ahead or ends a stall. That replaced the random avoidance periods of the old code, in which a slow replica looked healthy because nobody used it.
 `SendPacer` no longer delays sends to 24 nodes or fewer, since the doubled recipients would have used up its budget.
 
+Reopening a channel discards its frames in transit, which caused three livelocks once frames of 9 MB took long to arrive: every lost message reopened all channels of its link, a stalled stream
+was reopened every 100 ms, and a stuck preferred replica closed its sibling's channel with each answer to a probe. Now a channel that has delivered nothing is retried at doubling intervals, and a replica
+displaces another only after it has delivered the cut for which that was opened.
+
 ## Result
 
 Twelve machines of four cores, four partitions, alternating every 10 s ([method](time-table.md#each-change-by-itself)); ms.

@@ -77,6 +77,45 @@ class RedundantStreamsTest {
         assertThat(viewBytesByNode[2]).isLessThan(backlogBytes / 10);
     }
 
+    /** With 16 partitions a consumer follows one replica, which here answers its probes but never gets its input. */
+    @Test
+    void distantSiblingReplacesAStuckReplica() {
+        var large = new ProjectorFixture(1, 64 << 20, 16);
+        large.createView("SELECT ref, count(*) FROM a GROUP BY ref", false, 16, 1);
+        large.publishCutAndAwaitViews();
+        large.simulation.network().setInterceptor((sender, destination, message) -> {
+            if (destination.nodeId() == 1 && !(message instanceof StreamMessage)) {
+                return null;
+            }
+            if (sender.nodeId() == 2 && message instanceof StreamMessage) {
+                large.simulation.schedule(
+                        Duration.ofMillis(800).toNanos(),
+                        () -> large.simulation.network().deliver(sender, destination, message));
+                return null;
+            }
+            return message;
+        });
+        IntStream.range(0, 200).forEach(id -> large.upsertRow("a", id, (long) id, null, null));
+
+        large.assertViewsAreExact();
+    }
+
+    @Test
+    void framesThatStatusesOvertakeStillArrive() {
+        startViews();
+        simulation.network().setInterceptor((sender, destination, message) -> {
+            if (!(message instanceof StreamMessage.Frames)) {
+                return message;
+            }
+            simulation.schedule(
+                    Duration.ofSeconds(3).toNanos(), () -> simulation.network().deliver(sender, destination, message));
+            return null;
+        });
+        IntStream.range(0, 200).forEach(id -> fixture.upsertRow("a", id, (long) id, null, null));
+
+        fixture.assertViewsAreExact();
+    }
+
     private void startViews() {
         simulation.network().setConditions(new NetworkConditions(Duration.ofMillis(1), 0, 0, 0, Duration.ZERO));
         fixture.createView("SELECT ref, count(*) FROM a GROUP BY ref", false, PARTITION_COUNT, PARTITION_COUNT);

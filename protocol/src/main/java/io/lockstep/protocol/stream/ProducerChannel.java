@@ -11,6 +11,9 @@ final class ProducerChannel {
     /** The first subscriptions of a node cannot know how many will follow. */
     private static final int MAX_INITIAL_WINDOW_BYTES = 256 << 10;
 
+    private static final int MIN_RETRY_TICKS = 2;
+    private static final int MAX_RETRY_TICKS = 512;
+
     final ProducerSet owner;
     final int nodeId;
 
@@ -23,7 +26,10 @@ final class ProducerChannel {
     private boolean isOpen;
     private boolean hasGap;
     private @Nullable Watermark watermark;
-    private long lastFrameCut = Long.MIN_VALUE;
+    private long openingCut;
+    private long openingTick;
+    private int retryTicks = MIN_RETRY_TICKS;
+    private long lastCompleteCut = Long.MIN_VALUE;
     private long consumedBytes;
     private long creditedBytes;
     private int windowBytes = StreamMessage.WINDOW_BYTES;
@@ -49,6 +55,11 @@ final class ProducerChannel {
         return hasGap;
     }
 
+    /** Returns the cut that the subscription lacked when the channel was opened. */
+    long openingCut() {
+        return openingCut;
+    }
+
     int windowBytes() {
         return windowBytes;
     }
@@ -62,18 +73,33 @@ final class ProducerChannel {
         watermark = next;
     }
 
-    /** Returns the last cut that this replica has sent since the channel was opened, or {@link Long#MIN_VALUE}. */
+    /** Returns the last cut that this replica has completed since the channel was opened, or {@link Long#MIN_VALUE}. */
     long getDeliveredCut() {
-        return watermark == null ? lastFrameCut : Math.max(lastFrameCut, watermark.getCut());
+        return watermark == null ? lastCompleteCut : Math.max(lastCompleteCut, watermark.getCut());
+    }
+
+    /**
+     * Returns whether to reopen this open channel, whose producer has frames that have not arrived. They may only be queued
+     * behind large ones, and reopening discards them, so the time between attempts doubles until something arrives.
+     */
+    boolean pollRetry() {
+        if (hasDelivered()) {
+            retryTicks = MIN_RETRY_TICKS;
+        }
+        if (subscriber.tickCount() - openingTick < retryTicks) {
+            return false;
+        }
+        retryTicks = Math.min(2 * retryTicks, MAX_RETRY_TICKS);
+        return true;
     }
 
     /** Returns whether a frame or a watermark has arrived since the channel was opened. */
     boolean hasDelivered() {
-        return watermark != null || lastFrameCut != Long.MIN_VALUE;
+        return watermark != null || lastCompleteCut != Long.MIN_VALUE;
     }
 
     void recordFrame(Frame frame) {
-        lastFrameCut = frame.cut();
+        lastCompleteCut = frame.nextPosition().cut() - 1;
     }
 
     void markGap() {
@@ -84,6 +110,8 @@ final class ProducerChannel {
     void open(StreamPosition position) {
         close();
         isOpen = true;
+        openingCut = position.cut();
+        openingTick = subscriber.tickCount();
         subscriber.addOpenChannels(1);
         windowBytes = Math.min(MAX_INITIAL_WINDOW_BYTES, subscriber.computeWindowBytes());
         send(new StreamMessage.Subscribe(streamId, id, position, windowBytes));
@@ -99,7 +127,7 @@ final class ProducerChannel {
         isOpen = false;
         hasGap = false;
         watermark = null;
-        lastFrameCut = Long.MIN_VALUE;
+        lastCompleteCut = Long.MIN_VALUE;
         consumedBytes = 0;
         creditedBytes = 0;
     }

@@ -154,14 +154,13 @@ final class ProducerSet {
         StreamPosition end = status.endPosition();
         boolean endsStall = stalledTicks >= getStallTimeoutTicks() && end.compareTo(position) > 0;
         boolean shouldOpen = channel.isOpen()
-                ? !status.isSubscribed() || channel.hasGap()
-                : isWaitingFarBehind(end.cut())
+                ? !status.isSubscribed() || channel.hasGap() || (endsStall && channel.pollRetry())
+                : endsStall
+                        || isWaitingFarBehind(end.cut())
                         || ((isPreferred(channel) || isRedundant()) && isCurrent(position) && isCurrent(end));
-        if (endsStall || shouldOpen) {
+        if (shouldOpen) {
             openChannel(channel);
-        } else if (channel.getDeliveredCut() > position.cut() - MIN_PRODUCER_LAG_CUTS
-                && isPreferred(channel)
-                && !isRedundant()) {
+        } else if (hasCaughtUp(channel) && isPreferred(channel) && !isRedundant()) {
             closeChannelsExcept(channel);
         }
     }
@@ -230,6 +229,15 @@ final class ProducerSet {
         }
     }
 
+    /** A replica that is stuck within one cut must not displace the one that was opened to deliver that cut. */
+    private boolean hasCaughtUp(ProducerChannel channel) {
+        long deliveredCut = channel.getDeliveredCut();
+        return deliveredCut > subscription.position().cut() - MIN_PRODUCER_LAG_CUTS
+                && channels.stream()
+                        .allMatch(other ->
+                                other.equals(channel) || !other.isOpen() || other.openingCut() <= deliveredCut);
+    }
+
     /** The margin keeps a channel from being closed again at once. */
     private boolean isCurrent(StreamPosition position) {
         return position.part() == 0 && position.cut() >= subscriber.getLatestCut() - MAX_REDUNDANT_LAG_CUTS / 2;
@@ -263,8 +271,7 @@ final class ProducerSet {
     /** A producer that still sends other streams is busy rather than lost, and probes would only add to its load. */
     private int getStallTimeoutTicks() {
         for (ProducerChannel channel : channels) {
-            if (channel.getDeliveredCut() != Long.MIN_VALUE
-                    && subscriber.getSilentTicks(channel.nodeId) <= STALLED_PROBE_TICKS) {
+            if (channel.hasDelivered() && subscriber.getSilentTicks(channel.nodeId) <= STALLED_PROBE_TICKS) {
                 return BUSY_PROBE_TICKS;
             }
         }
@@ -301,7 +308,6 @@ final class ProducerSet {
         if (subscription.admitChannel(channel.windowBytes())) {
             channel.open(subscription.position());
             subscription.updateWatermark();
-            // The next probe follows the request on the same connection, so a slow network still makes progress.
             stalledTicks = 0;
         }
     }
