@@ -36,6 +36,7 @@ final class FakeShards {
     private final List<List<Change>> logs;
     private final Map<Integer, Map<ByteKey, byte[]>> tables = new HashMap<>();
     private final Map<SubscriptionId, Sender> senders = new LinkedHashMap<>();
+    private int openedSubscriptionCount;
     private final RpcEndpoint rpc;
     private long[] truncatedIndexes;
 
@@ -89,6 +90,10 @@ final class FakeShards {
                 .toList();
     }
 
+    int getOpenedSubscriptionCount() {
+        return openedSubscriptionCount;
+    }
+
     long countSubscriptions(int nodeId) {
         return senders.keySet().stream()
                 .filter(id -> id.subscriber().nodeId() == nodeId)
@@ -109,6 +114,7 @@ final class FakeShards {
                     senders.remove(id);
                 } else if (sender == null || sender.demand.epoch() < demand.epoch()) {
                     sender = new Sender(subscriber, demand);
+                    openedSubscriptionCount++;
                     senders.put(id, sender);
                     sender.sendEntries();
                 }

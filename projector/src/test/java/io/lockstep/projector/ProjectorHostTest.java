@@ -263,6 +263,33 @@ class ProjectorHostTest {
     }
 
     @Test
+    void replayOfManySpansSubscribesToEachShardOnce() {
+        var fixture = new ProjectorFixture(1, LARGE_MEMORY_BYTES);
+        insertFanOut(fixture, 10);
+        fixture.createView(JOIN, true, 1, 1);
+        fixture.assertViewsAreExact();
+        fixture.simulation.runFor(CHECKPOINT_DURATION);
+        ProjectorFixture.PROJECTOR_NODE_IDS.forEach(
+                nodeId -> fixture.simulation.node(nodeId).crash());
+        for (int cut = 0; cut < 80; cut++) {
+            if (cut % 4 == 0) {
+                fixture.openMergedSpan();
+            }
+            changeRandomRows(fixture, 10, 5);
+            fixture.publishCut();
+            if (cut % 4 == 2 + cut / 40) {
+                fixture.closeMergedSpan();
+            }
+        }
+        int earlierCount = fixture.shards.getOpenedSubscriptionCount();
+
+        fixture.startProjector(1);
+
+        fixture.assertViewsAreExact();
+        assertThat(fixture.shards.getOpenedSubscriptionCount() - earlierCount).isEqualTo(fixture.shards.shardCount());
+    }
+
+    @Test
     void consumerFailsOverInTheMiddleOfALargeCut() {
         var fixture = new ProjectorFixture(2, 1 << 20);
         insertFanOut(fixture, 40_000);

@@ -48,6 +48,7 @@ final class MergedChanges {
     void selectCuts(long firstSelectedCut, long lastSelectedCut) {
         nextCut = firstSelectedCut;
         lastCut = lastSelectedCut;
+        cursor.seek(firstSelectedCut);
     }
 
     /** Moves {@code change} to the next change, or returns false if the step must pause or {@link #isComplete}. */
@@ -69,9 +70,13 @@ final class MergedChanges {
         return hasReadAllCuts() && heldChanges.size() == 0;
     }
 
-    /** Frees all memory, until the next {@link #selectCuts}. */
-    void release() {
+    /** Follows {@link #release} once the next step has its own reader. A new one would subscribe to every shard again. */
+    void releaseReader() {
         cursor.release();
+    }
+
+    /** Frees the held changes, until the next {@link #selectCuts}. */
+    void release() {
         heldChanges = new RecentChanges();
         if (memoryRequest != null) {
             memoryRequest.cancel();

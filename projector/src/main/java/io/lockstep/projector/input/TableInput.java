@@ -67,11 +67,12 @@ public final class TableInput implements StageInput {
         }
         unpinStartCut();
         if (lastCut > firstCut) {
-            cursor.release();
             sources.forEach(source -> source.selectMergedChanges(firstCut, lastCut));
+            cursor.release();
             return Readiness.CHANGED;
         }
         CutChanges changes = cursor.readCut(lastCut);
+        sources.forEach(TableSource::releaseReader);
         if (changes == null) {
             return Readiness.UNAVAILABLE;
         }
@@ -94,6 +95,7 @@ public final class TableInput implements StageInput {
     @Override
     public void suspend() {
         sources.forEach(TableSource::releaseChanges);
+        sources.forEach(TableSource::releaseReader);
         cursor.release();
     }
 

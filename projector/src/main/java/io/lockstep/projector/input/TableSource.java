@@ -74,8 +74,14 @@ final class TableSource extends Operator {
         changes.close();
     }
 
+    /** Releases the reader of the last {@link #selectMergedChanges}. */
+    void releaseReader() {
+        mergedChanges.releaseReader();
+    }
+
     void close() {
         scan.close();
+        releaseReader();
         changes.close();
         mergedChanges.release();
     }
