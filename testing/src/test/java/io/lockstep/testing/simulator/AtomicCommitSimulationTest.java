@@ -232,7 +232,6 @@ class AtomicCommitSimulationTest extends ScriptedSimulationBase {
 
         assertThat(commit.releaseAndWait()).isEmpty();
         assertThat(observer.awaitResult()).isEqualTo("ERROR 23514");
-        simulation.network().heal();
         assertTransferCount(1);
     }
 

@@ -200,24 +200,20 @@ class MovedRowsSimulationTest extends ScriptedSimulationBase {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "ALTER TABLE prices ADD cents int; UPDATE prices SET cents = 100 * price; ALTER TABLE prices DROP price",
-                "CREATE TABLE copies (id int PRIMARY KEY, price int); INSERT INTO copies SELECT id, price FROM prices; DROP TABLE prices",
-                "ALTER TABLE prices ADD cents int; UPDATE prices SET cents = price, version = 2 WHERE version = 1; ALTER TABLE prices DROP price",
-                "ALTER TABLE archive ALTER n DROP NOT NULL; INSERT INTO archive SELECT id, nullif(price, 0) FROM prices; DROP TABLE prices",
-                "CREATE TABLE copies (id int PRIMARY KEY); INSERT INTO copies SELECT id FROM prices EXCEPT SELECT id FROM archive;"
-                        + " DELETE FROM archive; DROP TABLE prices"
-            })
-    void crashDuringCommitKeepsTheCopyOfADroppedSource(String migration) {
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE prices ADD cents int; UPDATE prices SET cents = 100 * price; ALTER TABLE prices DROP price | sum(cents) FROM prices | 200000
+            CREATE TABLE copies (id int PRIMARY KEY, price int); INSERT INTO copies SELECT id, price FROM prices; DROP TABLE prices | sum(price) FROM copies | 2000
+            ALTER TABLE prices ADD cents int; UPDATE prices SET cents = price, version = 2 WHERE version = 1; ALTER TABLE prices DROP price | sum(cents) FROM prices | 2000
+            ALTER TABLE archive ALTER n DROP NOT NULL; INSERT INTO archive SELECT id, nullif(price, 0) FROM prices; DROP TABLE prices | sum(n) FROM archive | 2000
+            CREATE TABLE copies (id int PRIMARY KEY); INSERT INTO copies SELECT id FROM prices EXCEPT SELECT id FROM archive; DELETE FROM archive; DROP TABLE prices | sum(id) FROM copies | 2001000
+            """)
+    void crashDuringCommitKeepsTheCopyOfADroppedSource(String migration, String copySum, int expectedSum) {
         ScriptedSession reader = startPriceMigration(migration);
 
         crashDuringCommit(() -> reader.queryInt("SELECT count(*) FROM stock WHERE id = 0") == 1);
 
         assertThat(reader.query("SELECT sum(price) FROM prices")).isIn("ERROR 42703", "ERROR 42P01");
-        assertThat(Stream.of("count(cents) FROM prices", "count(*) FROM copies", "count(*) - 1 FROM archive")
-                        .map(count -> reader.query("SELECT " + count)))
-                .containsOnlyOnce("2000");
+        assertThat(reader.queryInt("SELECT " + copySum)).isEqualTo(expectedSum);
     }
 
     @ParameterizedTest

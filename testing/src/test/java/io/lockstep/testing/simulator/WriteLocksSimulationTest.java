@@ -81,10 +81,16 @@ class WriteLocksSimulationTest extends ScriptedSimulationBase {
             return null;
         });
 
+        String indexQuery =
+                "SELECT commit_index FROM lockstep.shards WHERE shard_id = lockstep.shard_of(" + firstKey + ")";
+        runForSeconds(1);
+        int initialIndex = other.queryInt(indexQuery);
         writer.sendQuery(
                 "UPDATE orders SET total = total + 1 FROM (VALUES (%d), (%d)) v (id) WHERE k = id AND i = 5 RETURNING total"
                         .formatted(firstKey, delayedKey));
-        simulation.runFor(Duration.ofMillis(200));
+        while (other.queryInt(indexQuery) == initialIndex && !writer.hasResponse()) {
+            simulation.runFor(Duration.ofMillis(1));
+        }
         assertThat(other.execute("SELECT total FROM orders WHERE i = 5")).isEqualTo("0;0");
         other.execute("ALTER TABLE orders ADD COLUMN note text DEFAULT 'new'");
 
