@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.MergedCuts;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -40,6 +42,21 @@ final class AuditCutChoice {
             Dataflow chosen = merging.get(context.loop().random().nextInt(merging.size()));
             new AuditCutChoice(context, latest.number(), chosen.id(), onChosen).awaitSpanEnd();
         }
+    }
+
+    /** Chooses the end of the span of {@code dataflow} that contains {@code skippedCut}. No later span skips that end. */
+    static void chooseSpanEnd(AuditContext context, Dataflow dataflow, Cut skippedCut, Consumer<Cut> onChosen) {
+        new AuditCutChoice(context, skippedCut.number(), dataflow.id(), onChosen).awaitSpanEnd();
+    }
+
+    /** Ignores a span from cut 0, which only summarizes old spans. */
+    static Optional<Dataflow> findDeferringDataflow(AuditContext context, int relationId, Cut cut) {
+        return listSkippingDataflows(context, relationId, cut).stream()
+                .filter(dataflow -> {
+                    MergedCuts.Span span = dataflow.mergedCuts().findSpan(cut.number());
+                    return span != null && span.firstCut() > 0 && dataflow.isReadableAt(cut.number());
+                })
+                .findFirst();
     }
 
     static List<Dataflow> listSkippingDataflows(AuditContext context, int relationId, Cut cut) {

@@ -3,6 +3,8 @@ package io.lockstep.audit;
 import io.lockstep.protocol.audit.AuditStatus;
 import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.runtime.Cancellable;
 import io.lockstep.sql.SqlError;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,6 +31,7 @@ final class AuditPass {
     private final Listener listener;
     private final Runnable onEnd;
     private final Map<Integer, RelationAudit> auditsByRelationId = new HashMap<>();
+    private Cancellable spanListener = Cancellable.NONE;
 
     /** {@code relationIds} is not empty. {@code onEnd} runs once all have an outcome or are cancelled. */
     AuditPass(
@@ -56,8 +59,31 @@ final class AuditPass {
                     AuditCutChoice.chooseCut(context, relationId, cut -> auditAtCut(List.of(relationId), cut));
                 }
             }
+            if (!hasEnded()) {
+                Set<Integer> unmovedIds = new LinkedHashSet<>(commonIds);
+                spanListener = context.cluster()
+                        .addMetadataListener(context.loop(), () -> moveSkippedAudits(unmovedIds, latest));
+            }
             auditAtCut(commonIds, latest);
         });
+    }
+
+    /**
+     * A deferred fan-out makes an index skip cuts that exist already, and during a burst it would do so in every attempt.
+     * Such an audit moves to the end of that span, while the shards still have it.
+     */
+    private void moveSkippedAudits(Set<Integer> relationIds, Cut cut) {
+        for (int relationId : List.copyOf(relationIds)) {
+            RelationAudit audit = auditsByRelationId.get(relationId);
+            Optional<Dataflow> deferring = AuditCutChoice.findDeferringDataflow(context, relationId, cut);
+            if (audit != null && deferring.isPresent()) {
+                relationIds.remove(relationId);
+                auditsByRelationId.remove(relationId);
+                audit.stop();
+                AuditCutChoice.chooseSpanEnd(
+                        context, deferring.get(), cut, spanEnd -> auditAtCut(List.of(relationId), spanEnd));
+            }
+        }
     }
 
     boolean hasEnded() {
@@ -108,6 +134,7 @@ final class AuditPass {
             boolean isLast = openRelationIds.isEmpty();
             reportOutcome.run();
             if (isLast) {
+                spanListener.cancel();
                 workers.releaseWorkers();
                 onEnd.run();
             }

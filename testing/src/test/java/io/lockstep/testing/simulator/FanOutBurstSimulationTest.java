@@ -8,7 +8,10 @@ import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.TuningConfig;
+import io.lockstep.testing.simulator.SqlClient.Response;
+import io.lockstep.testing.simulator.SqlClient.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,28 @@ class FanOutBurstSimulationTest extends ScriptedSimulationBase {
                 .isBetween(2L * CHANGES_PER_FAN_OUT, 2L * CHANGES_PER_FAN_OUT + 2);
         assertThat(writer.execute("SELECT lockstep.verify('by_price') ->> 'mismatch_count'"))
                 .isEqualTo("0");
+    }
+
+    /** During such a burst, each latest cut is skipped by a span that is announced only later. */
+    @Test
+    void verifyComparesTheViewDuringAContinuousBurst() {
+        createView(1, 1000, TuningConfig.DEFAULT);
+        limitViewRate(Duration.ofMillis(120));
+        for (int round = 0; round < 3; round++) {
+            List<Response> responses = new ArrayList<>();
+            raisePrice();
+            raisePrice();
+            new SqlClient(cluster, 0)
+                    .execute(
+                            List.of(new Statement("SELECT lockstep.verify('by_price') ->> 'mismatch_count'")),
+                            Duration.ofSeconds(20),
+                            responses::add);
+            while (responses.isEmpty()) {
+                raisePrice();
+            }
+
+            assertThat(responses.getFirst().results()).as("%s", responses).containsExactly(List.of("0"));
+        }
     }
 
     @Test
