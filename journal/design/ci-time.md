@@ -36,7 +36,7 @@ The nodes' compilers used more than their event loops (4,330 s against 2,790 s),
 
 These runs got 16 to 19 cores on average, and each had a few failing tests from concurrent changes. A fourth, at a load average of 200, had finished half of the
 classes on real processes after 13 minutes, when we stopped it. With all 32 cores, the CPU time allows about 7 minutes. `FaultIT` takes about 400 s, mostly waiting for its faults, so about 8 minutes is the limit
-unless it is divided. We have not timed a run on an idle machine.
+unless it is divided. A run of 7f222644 on a nearly idle machine passed in 518 s, and one of 27614cd1 beside other work in 737 s.
 
 ## What did not help
 

@@ -72,6 +72,19 @@ At that round trip, writes and token reads have a limit of 51 ms. Both held it i
 Our first attempt ran each variant once, for 20 s, on the first cluster. It showed the new code with a write p99 of 6.7 s and the old with 56 ms. The cause was a machine that lost
 60% of its CPU time and still led shards in the one step but not in the other. **On shared machines, only variants that alternate within seconds can be compared.**
 
+## Three nodes on one machine
+
+This checks what all the changes together cost where no machine is slow. Three nodes shared six cores, with 40,000 customers and a best seller of 600,000 orders. The client was that of d454a023 for both.
+Each run saturated the nodes for 30 s after 40 s of warm-up, then sent 150,000 operations/s for 15 s, and ended with `verify` of 4.4 to 5.2 million orders. The runs alternated.
+
+| Commit | Saturated reads/s | History p99, ms | Write p99, ms | `verify`, s | The host delayed the cores by, s |
+| --- | --- | --- | --- | --- | --- |
+| d454a023 | 247,657; 368,584; 369,109 | 4.3; 3.1; 5.3 | 10.5; 7.4; 12.8 | 15.2; 15.4; 19.0 | 0.4; 0.3; 4.2 |
+| 803162ea | 371,876; 348,969; 315,092 | 4.0; 9.7; 4.5 | 9.2; **27.3**; 13.1 | 11.0; 10.9; 11.7 | 0.3; 31; 41 |
+
+The median throughput is 5% lower, and one run missed the write limit. The host disturbed both slower runs of the new commit, and the undisturbed one equals the best old ones. So these runs neither show a loss nor rule out
+one of a few percent. No answer was wrong.
+
 ## What stands in the way
 
 1. **Slow leaders and slow voters.** In the first cluster they decided every tail. A cut is one Raft commit on three machines, whatever the cluster's size.
