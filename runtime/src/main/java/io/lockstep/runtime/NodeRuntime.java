@@ -24,6 +24,9 @@ public interface NodeRuntime {
 
     LargeArrays largeArrays();
 
+    /** Returns for how long this process could not run in all, as when a hypervisor took its cores. Thread-safe. */
+    long getStalledNanos();
+
     /** Returns the thread-safe source of values that clients must not predict: salts, nonces, cancel keys and UUIDs. */
     RandomGenerator secretRandom();
 

@@ -31,6 +31,9 @@ public final class SimulatedProcess implements NodeRuntime {
     private final LargeArrays largeArrays = new LargeArrays(new MemoryPool("large_arrays", 1 << 20));
 
     private boolean running = true;
+    private boolean isPaused;
+    private long pauseStartNanos;
+    private long stalledNanos;
 
     SimulatedProcess(Simulation simulation, SimulatedNode node, int loopCount) {
         this.simulation = simulation;
@@ -77,6 +80,11 @@ public final class SimulatedProcess implements NodeRuntime {
     }
 
     @Override
+    public long getStalledNanos() {
+        return stalledNanos;
+    }
+
+    @Override
     public RandomGenerator secretRandom() {
         return simulation.random();
     }
@@ -90,10 +98,14 @@ public final class SimulatedProcess implements NodeRuntime {
 
     /** Suspends every loop, as SIGSTOP does. */
     public void pause() {
+        pauseStartNanos = isPaused ? pauseStartNanos : simulation.nowNanos();
+        isPaused = true;
         loops.forEach(SimulatedLoop::pause);
     }
 
     public void resume() {
+        stalledNanos += isPaused ? simulation.nowNanos() - pauseStartNanos : 0;
+        isPaused = false;
         loops.forEach(SimulatedLoop::resume);
     }
 

@@ -34,6 +34,7 @@ public final class ThreadScheduling {
     // so only compaction, for which no write waits, gets the least; see journal/design/fault-testing.md.
     private static final List<Policy> POLICIES = List.of(
             new Policy("blocking-", 0, 100),
+            new Policy("stall-probe", 0, 100),
             new Policy(LOOP_NAME_PREFIX, 0, 500),
             new Policy("background-", 5, 0),
             new Policy("ZWorker", 8, 0),

@@ -23,6 +23,7 @@ import io.lockstep.runtime.system.transport.ComputeThreads;
 import io.lockstep.runtime.system.transport.Sockets;
 import io.lockstep.runtime.system.transport.SystemEventLoop;
 import io.lockstep.runtime.work.BackgroundScheduler;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -65,6 +66,9 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     private final ScheduledExecutorService watchdogExecutor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("watchdog").daemon().factory());
     private final LoopWatchdog watchdog;
+    private final StallProbe stallProbe = new StallProbe();
+    private final Thread stallProbeThread =
+            Thread.ofPlatform().name("stall-probe").daemon().unstarted(stallProbe::runUntilInterrupted);
     private final PeerNetwork network;
     private final Disk disk;
     private final MeterRegistry metrics;
@@ -106,6 +110,9 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
 
     public void start() {
         loops.forEach(SystemEventLoop::start);
+        stallProbeThread.start();
+        FunctionCounter.builder("lockstep.process.stalled.seconds", stallProbe, probe -> probe.getStalledNanos() / 1e9)
+                .register(metrics);
         var _ = watchdogExecutor.scheduleWithFixedDelay(
                 watchdog::checkLoops,
                 LoopWatchdog.CHECK_INTERVAL_NANOS,
@@ -170,6 +177,11 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     }
 
     @Override
+    public long getStalledNanos() {
+        return stallProbe.getStalledNanos();
+    }
+
+    @Override
     public RandomGenerator secretRandom() {
         return secretRandom;
     }
@@ -186,6 +198,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     @Override
     public void close() {
         watchdogExecutor.shutdownNow();
+        stallProbeThread.interrupt();
         loops.forEach(SystemEventLoop::stop);
         blockingExecutor.shutdownNow();
         backgroundExecutor.shutdownNow();

@@ -1,0 +1,44 @@
+package io.lockstep.runtime.system;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Estimates the time in which this process could not run, because of a hypervisor, a CPU quota, a signal or a collector
+ * pause. A thread without other work wakes up at fixed times, and counts those that it misses. Unlike the delay of an
+ * event loop, the result hardly depends on the node's load. See journal/design/health-model.md.
+ */
+final class StallProbe {
+    static final long INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+
+    /** Exceeds the timer's slack and the time slice of an event loop. */
+    private static final long TOLERANCE_NANOS = MILLISECONDS.toNanos(1);
+
+    private long dueNanos;
+    private volatile long stalledNanos;
+
+    /** Thread-safe. */
+    long getStalledNanos() {
+        return stalledNanos;
+    }
+
+    void runUntilInterrupted() {
+        dueNanos = System.nanoTime();
+        while (!Thread.currentThread().isInterrupted()) {
+            LockSupport.parkNanos(recordWakeUp(System.nanoTime()));
+        }
+    }
+
+    /** Returns the time until the next wake-up is due. */
+    long recordWakeUp(long nowNanos) {
+        long lateNanos = nowNanos - dueNanos;
+        if (lateNanos >= 0) {
+            long missedCount = Math.floorDiv(lateNanos - TOLERANCE_NANOS, INTERVAL_NANOS) + 1;
+            long previousNanos = stalledNanos;
+            stalledNanos = previousNanos + missedCount * INTERVAL_NANOS;
+            dueNanos += (lateNanos / INTERVAL_NANOS + 1) * INTERVAL_NANOS;
+        }
+        return dueNanos - nowNanos;
+    }
+}
