@@ -59,7 +59,8 @@ final class SchemaRestorer {
                         table.primaryKey(),
                         List.of(),
                         List.of(),
-                        unindexedTableNames.contains(table.name()) ? List.of() : table.localIndexes()))
+                        unindexedTableNames.contains(table.name()) ? List.of() : table.localIndexes(),
+                        /* isFollowed= */ false))
                 .toList()));
     }
 

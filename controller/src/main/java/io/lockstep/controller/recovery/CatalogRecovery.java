@@ -111,7 +111,8 @@ final class CatalogRecovery {
                 checked.primaryKey(),
                 checks,
                 checked.foreignKeys(),
-                checked.localIndexes());
+                checked.localIndexes(),
+                checked.isFollowed());
     }
 
     private static List<String> describeRemovals(Table table, Table weakened) {

@@ -55,7 +55,8 @@ public record StoredSchema(
                 checked.primaryKey(),
                 common.checks(),
                 common.foreignKeys(),
-                checked.localIndexes());
+                checked.localIndexes(),
+                checked.isFollowed());
     }
 
     private static boolean isPinned(Catalog catalog, int tableId) {

@@ -39,6 +39,9 @@ final class SideEffectFunctions {
             case "set_config" -> SideEffectFunctions::setConfig;
             case "nextval" -> SideEffectFunctions::advanceSequence;
             case "lockstep.verify" -> SideEffectFunctions::verifyRelation;
+            case "lockstep.wait_for_lsn" ->
+                (session, lsn) ->
+                        new SourceLsnWait(session, (String) lsn[0]).awaitLsn().thenApply(_ -> VOID);
             case "setval" -> SideEffectFunctions::setSequence;
             case "pg_sequence_last_value" -> SideEffectFunctions::fetchLastValue;
             case "currval", "lastval" -> SideEffectFunctions::getCurrentValue;

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public enum Setting {
     ATOMICITY("lockstep.atomicity", "transaction", SettingValues.oneOf("transaction", "single_key", "per_key")),
     READ_CONSISTENCY("lockstep.read_consistency", "session", SettingValues.oneOf("session", "latest")),
+    FOLLOWER("lockstep.follower", "off", SettingValues::normalizeBoolean),
     WAIT_TIMEOUT("lockstep.wait_timeout", "5s", SettingValues::normalizeDuration),
     STATEMENT_TIMEOUT("statement_timeout", "0", SettingValues::normalizeDuration),
     LOCK_TIMEOUT("lock_timeout", "0", SettingValues::normalizeDuration),

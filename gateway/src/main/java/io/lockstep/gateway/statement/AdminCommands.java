@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.lockstep.gateway.query.ConstraintCheck;
+import io.lockstep.gateway.session.FollowedTables;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.settings.Setting;
@@ -55,6 +56,7 @@ final class AdminCommands {
             var _ = Settings.DEFAULTS.withAll(catalog.getDatabase().settings()).with(name, value);
         }
         validateViews(change);
+        FollowedTables.checkSchemaChange(session, catalog, change);
         return session.schema()
                 .applyChange(
                         catalog,

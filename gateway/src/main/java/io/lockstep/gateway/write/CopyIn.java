@@ -42,6 +42,7 @@ public final class CopyIn implements CopyInHandler {
     }
 
     public static LoopFuture<WriteOutcome> execute(Session session, Command.CopyFrom command, PreparedWrite insert) {
+        insert.checkTarget(session);
         String tableName = session.transaction()
                 .getCatalog()
                 .getTable(command.insert().plan().tableId())

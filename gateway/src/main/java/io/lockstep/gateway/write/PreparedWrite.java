@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import io.lockstep.gateway.query.PreparedQuery;
+import io.lockstep.gateway.session.FollowedTables;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.transaction.RowParticipant;
@@ -123,6 +124,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
 
     /** Queues the statement in the session's transaction. */
     public LoopFuture<WriteOutcome> execute(Session session, PackedParameters parameters) {
+        checkTarget(session);
         session.transaction().isolation().recordWrite();
 
         if (source == null && computedParameters == null) {
@@ -138,6 +140,12 @@ public final class PreparedWrite implements ShardCall.Replanner {
             body = locking -> writeComputedRow(session, packed, locking);
         }
         return locks == null ? body.apply(null) : LockingWrite.execute(session, locks, parameters.decode(), body);
+    }
+
+    void checkTarget(Session session) {
+        if (table.isFollowed()) {
+            FollowedTables.checkChange(session, table);
+        }
     }
 
     private LoopFuture<WriteOutcome> writeSourceRows(

@@ -74,7 +74,18 @@ class WritePacerTest {
     }
 
     private static ClusterMetadata createMetadata() {
-        var table = new Table(TABLE_ID, 1, 0, "t", List.of(), "t_pkey", List.of(), List.of(), List.of(), List.of());
+        var table = new Table(
+                TABLE_ID,
+                1,
+                0,
+                "t",
+                List.of(),
+                "t_pkey",
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                /* isFollowed= */ false);
         var definition =
                 new DataflowDefinition(DATAFLOW_ID, 2, "v", 2, Plans.scanTable(table), List.of(), false, CUT, 1, 1);
         var dataflow = new Dataflow(definition, List.of(List.of(0)), List.of(List.of(0)), 0, Dataflow.NEVER);

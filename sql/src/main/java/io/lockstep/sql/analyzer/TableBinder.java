@@ -94,6 +94,7 @@ final class TableBinder {
                 deferredConstraints.add(() -> constraints.setNotNull(draft.getColumn(set.column()), set.isNotNull()));
             case TableAction.SetDefault set ->
                 draft.updateColumn(draft.getColumn(set.column()), column -> setDefault(column, set.value()));
+            case TableAction.SetFollowed set -> draft.isFollowed = set.isFollowed();
             case TableAction.AddIdentity add -> addIdentity(add);
             case TableAction.AddPrimaryKey add -> deferredConstraints.addFirst(() -> constraints.addPrimaryKey(add));
             case TableAction.AddUnique add -> deferredConstraints.add(() -> constraints.addUnique(add));

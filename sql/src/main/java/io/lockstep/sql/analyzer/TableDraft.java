@@ -32,6 +32,7 @@ final class TableDraft {
     String name;
     String primaryKeyName;
     List<Integer> primaryKey;
+    boolean isFollowed;
 
     private final Table original;
     private final List<Command.RowCheck> rowChecks = new ArrayList<>();
@@ -45,6 +46,7 @@ final class TableDraft {
         name = original.name();
         primaryKeyName = original.primaryKeyName();
         primaryKey = original.primaryKey();
+        isFollowed = original.isFollowed();
     }
 
     Table toTable() {
@@ -62,7 +64,8 @@ final class TableDraft {
                 primaryKey,
                 List.copyOf(checks),
                 List.copyOf(foreignKeys),
-                List.copyOf(localIndexes));
+                List.copyOf(localIndexes),
+                isFollowed);
     }
 
     CatalogChange toChange() {

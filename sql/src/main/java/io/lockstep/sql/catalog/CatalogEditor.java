@@ -236,7 +236,8 @@ final class CatalogEditor {
                 table.primaryKey(),
                 table.checks(),
                 foreignKeys,
-                localIndexes));
+                localIndexes,
+                table.isFollowed()));
         newSequences.forEach(sequence -> put(sequence.withIdentity(nextId++, sequence.name(), id)));
     }
 

@@ -142,7 +142,8 @@ public final class CatalogUndo {
                         original.localIndexes(),
                         changed.localIndexes().stream().filter(Index::isUnique).toList(),
                         current.localIndexes(),
-                        Index::id));
+                        Index::id),
+                current.isFollowed());
     }
 
     private static <T, K> List<T> removeAdded(
@@ -212,6 +213,7 @@ public final class CatalogUndo {
                 original.primaryKey(),
                 original.checks(),
                 original.foreignKeys(),
-                original.localIndexes());
+                original.localIndexes(),
+                original.isFollowed());
     }
 }

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param revision counts the changes of this definition
  * @param primaryKey column ordinals, the shard key first; empty until a key is added, and until then no row exists
  * @param localIndexes unique indexes that contain the shard key, and other indexes that start with it
+ * @param isFollowed whether it mirrors a table of a PostgreSQL server, so that only {@code lockstep follow} may change it
  */
 public record Table(
         int id,
@@ -25,13 +26,25 @@ public record Table(
         List<Integer> primaryKey,
         List<CheckConstraint> checks,
         List<ForeignKey> foreignKeys,
-        List<Index> localIndexes)
+        List<Index> localIndexes,
+        boolean isFollowed)
         implements CatalogObject {
     /** The limit for the encoding of a primary key, and of the columns of a local index. */
     public static final int MAX_KEY_BYTES = 8 << 10;
     /** Returns a table without constraints other than its primary key. */
     public static Table of(int id, String name, List<TableColumn> columns, List<Integer> primaryKey) {
-        return new Table(id, id, 0, name, columns, name + "_pkey", primaryKey, List.of(), List.of(), List.of());
+        return new Table(
+                id,
+                id,
+                0,
+                name,
+                columns,
+                name + "_pkey",
+                primaryKey,
+                List.of(),
+                List.of(),
+                List.of(),
+                /* isFollowed= */ false);
     }
 
     public boolean hasPrimaryKey() {
@@ -108,7 +121,8 @@ public record Table(
                 primaryKey,
                 checks,
                 foreignKeys,
-                localIndexes);
+                localIndexes,
+                isFollowed);
     }
 
     public Table withStorageId(int newStorageId) {
@@ -122,6 +136,7 @@ public record Table(
                 primaryKey,
                 checks,
                 foreignKeys,
-                localIndexes);
+                localIndexes,
+                isFollowed);
     }
 }

@@ -62,6 +62,7 @@ final class SessionFunctions {
             pg_relation_size pg_table_size pg_indexes_size pg_total_relation_size(regclass): int8
             pg_stat_statements_reset(): void
             lockstep.verify(regclass): jsonb
+            lockstep.wait_for_lsn(text): void
             """;
 
     private SessionFunctions() {}

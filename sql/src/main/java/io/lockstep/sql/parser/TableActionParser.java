@@ -66,6 +66,10 @@ final class TableActionParser {
                     ? new TableAction.DropConstraint(name, ifExists)
                     : new TableAction.DropColumn(name, ifExists, isCascade);
         }
+        if (tokens.isAt("set", "(", "followed")) {
+            tokens.expect("set");
+            return tokens.readParenthesized(TableActionParser::parseFollowed);
+        }
         tokens.rejectUnsupported("rename", "constraint");
         tokens.rejectUnsupported("alter", "constraint");
         boolean isRename = tokens.accept("rename");
@@ -79,6 +83,13 @@ final class TableActionParser {
             return new TableAction.RenameColumn(column, tokens.readName());
         }
         return parser.parseColumnAlteration(column);
+    }
+
+    private static TableAction parseFollowed(TokenCursor option) {
+        option.expect("followed", "=");
+        boolean isFollowed = option.accept("true");
+        option.require(isFollowed || option.accept("false"));
+        return new TableAction.SetFollowed(isFollowed);
     }
 
     private TableAction parseColumnAlteration(String column) {

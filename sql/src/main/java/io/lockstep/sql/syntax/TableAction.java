@@ -39,5 +39,7 @@ public sealed interface TableAction {
             boolean restrictsUpdate)
             implements TableAction {}
 
+    record SetFollowed(boolean isFollowed) implements TableAction {}
+
     record DropConstraint(String name, boolean ifExists) implements TableAction {}
 }
