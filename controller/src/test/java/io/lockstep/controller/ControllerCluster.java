@@ -1,5 +1,9 @@
 package io.lockstep.controller;
 
+import io.lockstep.protocol.cluster.FanOutProgress;
+
+import java.util.function.ToDoubleBiFunction;
+
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -87,6 +91,8 @@ final class ControllerCluster {
         }
     }
 
+    private record BusyTime(long busyNanos, long updateNanos) {}
+
     @FunctionalInterface
     interface ClientCall<T> {
         LoopFuture<T> start(ControllerClient client);
@@ -103,6 +109,13 @@ final class ControllerCluster {
     SqlError injectedBuildFailure;
 
     IntToLongFunction readLoadByPartition = _ -> 0;
+
+    /** By dataflow id and node id, the share of the node's projectors that all partitions of the dataflow would use. */
+    ToDoubleBiFunction<Long, Integer> projectorLoad = (_, _) -> 0;
+
+    /** What each projector partition reports while it scans. */
+    long scannedRowCount;
+
     long maxAppliedCut = Long.MAX_VALUE;
 
     /** What the nodes that start from now on support. */
@@ -111,6 +124,7 @@ final class ControllerCluster {
     private final ClusterBootstrap bootstrap;
     private final IntFunction<List<Role>> rolesByNodeId;
     private final Map<ReplicaId, Long> readCosts = new HashMap<>();
+    private final Map<ReplicaId, BusyTime> busyTimes = new HashMap<>();
     private final Map<Long, Cut> observedCuts = new HashMap<>();
 
     ControllerCluster(long seed, int nodeCount) {
@@ -325,6 +339,13 @@ final class ControllerCluster {
                 new ReplicaId(dataflow.id(), partition, nodeId), load / HEARTBEATS_PER_SECOND, Long::sum);
     }
 
+    private long advanceBusyNanos(int nodeId, Dataflow dataflow, int partition) {
+        double load = projectorLoad.applyAsDouble(dataflow.id(), nodeId) / dataflow.projectorNodeIds().size();
+        long nowNanos = simulation.nowNanos();
+        return busyTimes.merge(new ReplicaId(dataflow.id(), partition, nodeId), new BusyTime(0, nowNanos),
+                (last, _) -> new BusyTime(last.busyNanos() + (long) (load * (nowNanos - last.updateNanos())), nowNanos)).busyNanos();
+    }
+
     private List<ReplicaProgress> listProgress(int nodeId, ClusterView view) {
         List<ReplicaProgress> replicas = new ArrayList<>();
         for (Dataflow dataflow : view.metadata().dataflows().values()) {
@@ -344,12 +365,14 @@ final class ControllerCluster {
                                 partition,
                                 cutNumber,
                                 cutNumber,
-                                0,
-                                0,
+                                scannedRowCount,
+                                scannedRowCount,
                                 failure,
                                 role == Role.VIEW ? advanceReadCost(nodeId, dataflow, partition) : 0,
                                 /* hasRowErrors= */ false,
-                                ReplicaProgress.NO_PIN));
+                                ReplicaProgress.NO_PIN,
+ FanOutProgress.NONE,
+ role == Role.PROJECTOR ? advanceBusyNanos(nodeId, dataflow, partition) : 0));
                     }
                 }
             }

@@ -249,9 +249,9 @@ class ElasticityTest {
     @Test
     void invalidSettingsAreRefused() {
         ControllerCluster cluster = new ControllerCluster(6, 3);
-        assertThat(cluster.awaitError(cluster.startAlterSystem("view_partitions", 0))
+        assertThat(cluster.awaitError(cluster.startAlterSystem("view_partitions", -1))
                         .message())
-                .contains("between 1 and");
+                .contains("between 0 and");
         assertThat(cluster.awaitError(cluster.startAlterSystem("shards", 8)).message())
                 .contains("cannot be changed");
         assertThat(cluster.awaitError(cluster.startAlterSystem("work_mem", 8)).message())

@@ -36,6 +36,7 @@ public final class ProjectorHost {
 
     private final List<ProjectorWorker> workers = new ArrayList<>();
     private final EventLoop loop;
+    private final ClusterView cluster;
     private final ProjectorStore store;
     private final CheckpointServer checkpointServer;
     private final RetryBackoff storeBackoff = new RetryBackoff();
@@ -50,6 +51,7 @@ public final class ProjectorHost {
             ProjectorMemory memory) {
         ShardInputs.deleteSpillFiles(runtime.disk());
         loop = runtime.loop(Service.PROJECTOR.lane());
+        this.cluster = cluster;
         store = new ProjectorStore(stores);
         checkpointServer = new CheckpointServer(loop, store, this::hasCheckpoint, this::onTransferFailure);
         int[] lanes = selectWorkerLanes(runtime.loopCount(), memory.maxWorkerCount());
@@ -113,7 +115,7 @@ public final class ProjectorHost {
 
     private ProjectorWorker getWorker(StreamId streamId) {
         return workers.get(
-                ProjectorWorker.computeIndex(streamId.dataflowId(), streamId.producerPartition(), workers.size()));
+                ProjectorWorker.computeIndex(cluster.metadata().dataflows().get(streamId.dataflowId()), streamId.producerPartition(), workers.size()));
     }
 
     private boolean hasCheckpoint(byte[] prefix, long minimumCut) {

@@ -73,11 +73,12 @@ final class ProjectorReplica {
     }
 
     /** Thread-safe. */
-    ReplicaProgress getProgress() {
+    ReplicaProgress getProgress(int workerCount) {
         long appliedCut = stages.isEmpty() ? ReplicaProgress.NO_CUT : Long.MAX_VALUE;
         long durableCut = appliedCut;
         long scannedRowCount = 0;
         long totalRowCount = 0;
+        long busyNanos = 0;
         SqlError failure = startFailure;
         FanOutProgress fanOut = FanOutProgress.NONE;
         for (StageReplica stage : stages) {
@@ -86,6 +87,7 @@ final class ProjectorReplica {
             durableCut = Math.min(durableCut, status.durableCut());
             if (status.stage() != null) {
                 fanOut = fanOut.combine(status.stage().getFanOutProgress());
+                busyNanos += status.stage().getBusyNanos();
             }
             if (status.tables() != null) {
                 scannedRowCount += status.tables().getScannedRowCount();
@@ -105,7 +107,8 @@ final class ProjectorReplica {
                 /* readCost= */ 0,
                 /* hasRowErrors= */ false,
                 ReplicaProgress.NO_PIN,
-                fanOut);
+                fanOut,
+                busyNanos / workerCount);
     }
 
     private long toReportedCut(long cut) {

@@ -105,9 +105,16 @@ final class ProjectorWorker {
         loop.execute(this::start);
     }
 
-    /** Returns the index of the worker that runs a partition of a dataflow. */
-    static int computeIndex(long dataflowId, int partition, int workerCount) {
-        return Math.floorMod(dataflowId + partition, workerCount);
+    /**
+     * Returns the index of the worker that runs a partition. Dataflows with one home run equal partitions on one worker, which
+     * then receives their entries once, unless that would leave workers unused.
+     */
+    static int computeIndex(@Nullable Dataflow dataflow, int partition, int workerCount) {
+        if (dataflow == null) {
+            return 0;
+        }
+        boolean usesAllWorkers = dataflow.definition().projectorPartitions() > workerCount;
+        return Math.floorMod((usesAllWorkers ? dataflow.projectorSpan().homeSet() : dataflow.id()) + partition, workerCount);
     }
 
     /** Thread-safe. */
@@ -117,7 +124,7 @@ final class ProjectorWorker {
 
     /** Thread-safe. */
     Stream<ReplicaProgress> listProgress() {
-        return publishedReplicas.stream().map(ProjectorReplica::getProgress);
+        return publishedReplicas.stream().map(replica -> replica.getProgress(workerCount));
     }
 
     /** Passes a subscriber's message to this worker's event loop. Thread-safe. */
@@ -248,7 +255,7 @@ final class ProjectorWorker {
         Map<PartitionId, Dataflow> placed = new LinkedHashMap<>();
         for (Dataflow dataflow : cluster.metadata().dataflows().values()) {
             for (int partition = 0; partition < dataflow.projectorNodeIds().size(); partition++) {
-                if (computeIndex(dataflow.id(), partition, workerCount) == index
+                if (computeIndex(dataflow, partition, workerCount) == index
                         && dataflow.projectorNodeIds().get(partition).contains(runtime.nodeId())) {
                     placed.put(new PartitionId(dataflow.id(), partition), dataflow);
                 }
@@ -281,7 +288,7 @@ final class ProjectorWorker {
         listStages().forEach(stage -> orphans.remove(new ByteKey(stage.id().toPrefix())));
         orphans.removeIf(prefix -> {
             StageId id = StageId.fromPrefix(prefix.bytes());
-            return computeIndex(id.dataflowId(), id.partition(), workerCount) != index
+            return computeIndex(cluster.metadata().dataflows().get(id.dataflowId()), id.partition(), workerCount) != index
                     || waiting.contains(new PartitionId(id.dataflowId(), id.partition()));
         });
         StoreUpdate update = new StoreUpdate();

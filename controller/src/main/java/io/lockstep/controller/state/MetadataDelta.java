@@ -1,5 +1,7 @@
 package io.lockstep.controller.state;
 
+import io.lockstep.protocol.cluster.ProjectorSpan;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -46,7 +48,8 @@ public record MetadataDelta(
             List<List<Integer>> viewNodeIds,
             long activeFromCut,
             long retiredAtCut,
-            MergedCuts mergedCuts) {
+            MergedCuts mergedCuts,
+            @Nullable ProjectorSpan projectorSpan) {
         public static DataflowChange of(Dataflow dataflow) {
             return new DataflowChange(
                     dataflow.id(),
@@ -54,12 +57,13 @@ public record MetadataDelta(
                     dataflow.viewNodeIds(),
                     dataflow.activeFromCut(),
                     dataflow.retiredAtCut(),
-                    dataflow.mergedCuts());
+                    dataflow.mergedCuts(),
+ dataflow.projectorSpan());
         }
 
         Dataflow applyTo(Dataflow base) {
             return new Dataflow(
-                    base.definition(), projectorNodeIds, viewNodeIds, activeFromCut, retiredAtCut, mergedCuts);
+                    base.definition(), projectorNodeIds, viewNodeIds, activeFromCut, retiredAtCut, mergedCuts, Objects.requireNonNullElse(projectorSpan, base.projectorSpan()));
         }
     }
 

@@ -240,11 +240,9 @@ public final class StageScheduler {
     private void runSlice(Stage stage) {
         boolean wasInStep = stage.isInStep();
         long startCut = stage.completedCut();
-        long startNanos = wasInStep ? loop.nowNanos() : 0;
+        long startNanos = loop.nowNanos();
         Stage.Outcome outcome = stage.runSlice();
-        if (wasInStep && stage.completedCut() == startCut) {
-            stage.addStepRunningNanos(loop.nowNanos() - startNanos);
-        }
+        stage.recordSlice(loop.nowNanos() - startNanos, wasInStep && stage.completedCut() == startCut);
         if (wasInStep || stage.isInStep()) {
             cache.evictExcess();
         }

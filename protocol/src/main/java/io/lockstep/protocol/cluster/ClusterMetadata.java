@@ -47,7 +47,7 @@ public record ClusterMetadata(
     }
 
     public PacingPolicy getPacingPolicy() {
-        PacingPolicy policy = PacingPolicy.forCluster(countServers(), settings.projectorPartitions());
+        PacingPolicy policy = PacingPolicy.forCluster(countServers(), settings.chosenProjectorPartitions());
         return settings.cutIntervalMillis() == ClusterSettings.AUTOMATIC
                 ? policy
                 : policy.withCutInterval(MILLISECONDS.toNanos(settings.cutIntervalMillis()));
@@ -55,7 +55,7 @@ public record ClusterMetadata(
 
     /** Returns the interval between cuts under load, unless a setting overrides it. */
     public long getDefaultCutIntervalNanos() {
-        return PacingPolicy.forCluster(countServers(), settings.projectorPartitions())
+        return PacingPolicy.forCluster(countServers(), settings.chosenProjectorPartitions())
                 .cutIntervalNanos();
     }
 

@@ -9,11 +9,15 @@ import java.util.Map;
  * Cluster-wide settings. Replica counts are targets, capped by the number of nodes that have the role.
  *
  * @param shardCount fixed for the life of the cluster
+ * @param viewPartitions a count, or {@link #AUTOMATIC}
+ * @param projectorPartitions a count, or {@link #AUTOMATIC}, under which a dataflow runs on its {@link ProjectorSpan}
  * @param viewReplicas replicas of each view partition, or {@link #AUTOMATIC} to use all view nodes
  * @param cutIntervalMillis the interval between cuts under load, or {@link #AUTOMATIC} to derive it from the node count
  * @param historyRetentionSeconds how long cuts stay available to scans and to resumed change feeds
  * @param fanOutBudgetRows see {@link DataflowDefinition#fanOutBudgetRows}, or {@link #AUTOMATIC}
  * @param auditPassSeconds the time within which the continuous audit compares every view, or 0 for the default
+ * @param chosenViewPartitions {@code viewPartitions}, or the count that the controller has chosen in its place
+ * @param chosenProjectorPartitions the same for {@code projectorPartitions}
  */
 public record ClusterSettings(
         int shardCount,
@@ -26,9 +30,12 @@ public record ClusterSettings(
         int cutIntervalMillis,
         int historyRetentionSeconds,
         int fanOutBudgetRows,
-        int auditPassSeconds) {
+        int auditPassSeconds,
+        int chosenViewPartitions,
+        int chosenProjectorPartitions) {
     public static final int AUTOMATIC = 0;
-    public static final ClusterSettings DEFAULT = new ClusterSettings(64, 3, 1, AUTOMATIC, 1, 2, 300);
+    public static final int MAX_VIEW_PARTITIONS = 1024;
+    public static final ClusterSettings DEFAULT = new ClusterSettings(64, 3, AUTOMATIC, AUTOMATIC, AUTOMATIC, 2, 300);
 
     private static final int DEFAULT_HISTORY_RETENTION_SECONDS = 60;
 
@@ -40,9 +47,9 @@ public record ClusterSettings(
     public ClusterSettings {
         checkRange("shards", shardCount, 1, 1024);
         checkRange("replication_factor", replicationFactor, 1, 7);
-        checkRange("view_partitions", viewPartitions, 1, 1024);
+        checkRange("view_partitions", viewPartitions, AUTOMATIC, MAX_VIEW_PARTITIONS);
         checkRange("view_replicas", viewReplicas, AUTOMATIC, 1024);
-        checkRange("projector_partitions", projectorPartitions, 1, 256);
+        checkRange("projector_partitions", projectorPartitions, AUTOMATIC, 256);
         checkRange("projector_replicas", projectorReplicas, 1, 7);
         checkRange("dead_node_timeout_seconds", deadNodeTimeoutSeconds, 1, Integer.MAX_VALUE);
         checkRange("cut_interval_ms", cutIntervalMillis, AUTOMATIC, 1000);
@@ -50,6 +57,8 @@ public record ClusterSettings(
         checkRange("fan_out_budget_rows", fanOutBudgetRows, AUTOMATIC, 1 << 30);
         auditPassSeconds = auditPassSeconds == 0 ? DEFAULT_AUDIT_PASS_SECONDS : auditPassSeconds;
         checkRange("audit_pass_seconds", auditPassSeconds, 60, 30 * 86_400);
+        chosenViewPartitions = viewPartitions == AUTOMATIC ? Math.max(1, chosenViewPartitions) : viewPartitions;
+        chosenProjectorPartitions = projectorPartitions == AUTOMATIC ? Math.max(1, chosenProjectorPartitions) : projectorPartitions;
     }
 
     public ClusterSettings(
@@ -71,7 +80,9 @@ public record ClusterSettings(
                 AUTOMATIC,
                 DEFAULT_HISTORY_RETENTION_SECONDS,
                 AUTOMATIC,
-                DEFAULT_AUDIT_PASS_SECONDS);
+                DEFAULT_AUDIT_PASS_SECONDS,
+                viewPartitions,
+                projectorPartitions);
     }
 
     public int resolveFanOutBudgetRows() {
@@ -89,6 +100,15 @@ public record ClusterSettings(
             throw new SqlException(SqlState.UNDEFINED_OBJECT, "unrecognized cluster setting \"" + name + "\"")
                     .withHint("Cluster settings: " + String.join(", ", values.keySet()) + ".");
         }
+        return createFromMap(values, chosenViewPartitions, chosenProjectorPartitions);
+    }
+
+    /** Returns these settings with other counts in place of the automatic ones. */
+    public ClusterSettings withChosenPartitions(int viewCount, int projectorCount) {
+        return createFromMap(toMap(), viewCount, projectorCount);
+    }
+
+    private static ClusterSettings createFromMap(Map<String, Integer> values, int chosenViewPartitions, int chosenProjectorPartitions) {
         int[] fields = values.values().stream().mapToInt(Integer::intValue).toArray();
         return new ClusterSettings(
                 fields[0],
@@ -101,7 +121,8 @@ public record ClusterSettings(
                 fields[7],
                 fields[8],
                 fields[9],
-                fields[10]);
+                fields[10],
+ chosenViewPartitions, chosenProjectorPartitions);
     }
 
     /** Returns the values by SQL name, in component order. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param readCost the rows that a view replica has served since it started, except to audits and other scans at an exact cut
  * @param hasRowErrors whether a view replica stores the error of an expression, or has met one in a read
  * @param oldestPinnedCut the oldest pinned cut that a view replica can serve, from the activation of its dataflow on, or {@link #NO_PIN}
+ * @param busyNanos the time for which the stages of a projector replica have run, divided by the number of workers on its node
  */
 public record ReplicaProgress(
         long dataflowId,
@@ -29,7 +30,8 @@ public record ReplicaProgress(
         long readCost,
         boolean hasRowErrors,
         long oldestPinnedCut,
-        FanOutProgress fanOut) {
+        FanOutProgress fanOut,
+        long busyNanos) {
     public static final long NO_CUT = -1;
 
     /** Also what a release without {@code oldestPinnedCut} reports. */
@@ -59,6 +61,7 @@ public record ReplicaProgress(
                 readCost,
                 hasRowErrors,
                 oldestPinnedCut,
-                FanOutProgress.NONE);
+                FanOutProgress.NONE,
+ /* busyNanos= */ 0);
     }
 }

@@ -45,7 +45,7 @@ final class SampleValues {
                     .put(Expression.class, seed -> new Expression.Column(seed, SqlType.TEXT))
                     .put(Plan.class, seed -> new Plan.ViewScan(seed, "", List.of(), List.of()))
                     .put(Catalog.class, Catalog.EMPTY.withFeatureVersion(1)::withVersion)
-                    .put(ClusterSettings.class, _ -> new ClusterSettings(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 600))
+                    .put(ClusterSettings.class, _ -> new ClusterSettings(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 600, 3, 5))
                     .buildOrThrow();
 
     private static final int SEED_LIMIT = 8191;

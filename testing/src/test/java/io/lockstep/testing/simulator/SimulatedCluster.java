@@ -218,10 +218,11 @@ public final class SimulatedCluster {
     public String drawLayoutChange() {
         RandomGenerator random = simulation.random();
         return switch (random.nextInt(4)) {
-            case 0 ->
-                simulation.drawElement(List.of(
-                                "view_partitions", "view_replicas", "projector_partitions", "projector_replicas"))
-                        + " = " + random.nextInt(1, 4);
+            case 0 -> {
+                String name = simulation.drawElement(List.of(
+                        "view_partitions", "view_replicas", "projector_partitions", "projector_replicas"));
+                yield name + " = " + random.nextInt(name.endsWith("partitions") ? ClusterSettings.AUTOMATIC : 1, 4);
+            }
             case 1 -> "replication_factor = " + random.nextInt(3, 6);
             default ->
                 simulation.drawElement(List.of("drain_node", "drain_node", "resume_node")) + " = "

@@ -196,7 +196,8 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                 running == null ? 0 : running.getTables().getReadCost(),
                 running != null && hasRowErrors(running.getTables()),
                 running == null ? ReplicaProgress.NO_PIN : findOldestPinnedCut(running.getTables()),
-                running == null ? FanOutProgress.NONE : running.getFanOutProgress());
+                running == null ? FanOutProgress.NONE : running.getFanOutProgress(),
+ /* busyNanos= */ 0);
     }
 
     private boolean hasRowErrors(IndexTables tables) {

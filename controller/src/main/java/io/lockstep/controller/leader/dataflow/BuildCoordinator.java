@@ -308,7 +308,7 @@ public final class BuildCoordinator {
                 .limit(admission.countAdmissibleDataflows(build))
                 .toList();
         admitted.forEach(
-                spec -> spec.checkPlannable(metadata.current().settings().viewPartitions()));
+                spec -> spec.checkPlannable(metadata.current().settings().chosenViewPartitions()));
         List<Long> dataflowIds = new ArrayList<>(build.dataflowIds());
         admitted.forEach(spec -> dataflowIds.add(placer.startDataflow(spec, uncommitted.latestCut())));
         storeBuild(build, dataflowIds);

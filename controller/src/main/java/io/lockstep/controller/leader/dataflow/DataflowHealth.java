@@ -78,6 +78,18 @@ public final class DataflowHealth {
         return positions.isEmpty() ? null : positions.get((positions.size() - 1) / 2);
     }
 
+    /** Returns the lag of the fastest live replica of a projector partition, or 0 if none is initialized. */
+    long findLeastLagCuts(Dataflow dataflow, int partition) {
+        long leastLagCuts = Long.MAX_VALUE;
+        for (int nodeId : Iterables.filter(dataflow.projectorNodeIds().get(partition), nodes::isLive)) {
+            ReplicaProgress progress = nodes.findProgress(nodeId, dataflow.id(), Role.PROJECTOR, partition);
+            if (progress != null && progress.failure() == null && progress.appliedCut() != ReplicaProgress.NO_CUT) {
+                leastLagCuts = Math.min(leastLagCuts, nodes.getKnownCut(nodeId, progress) - progress.appliedCut());
+            }
+        }
+        return leastLagCuts == Long.MAX_VALUE ? 0 : Math.max(0, leastLagCuts);
+    }
+
     /** Returns the newest cut that a live view replica has applied, or {@link ReplicaProgress#NO_CUT}. */
     long findNewestAppliedCut(Dataflow dataflow) {
         long newestCut = ReplicaProgress.NO_CUT;
@@ -163,7 +175,7 @@ public final class DataflowHealth {
         return partitions;
     }
 
-    Partition assessReplicas(long dataflowId, Role role, int partition, List<Integer> nodeIds, int maxLagCuts) {
+    Partition assessReplicas(long dataflowId, Role role, int partition, List<Integer> nodeIds, long maxLagCuts) {
         int liveCount = 0;
         int initializedCount = 0;
         int caughtUpCount = 0;

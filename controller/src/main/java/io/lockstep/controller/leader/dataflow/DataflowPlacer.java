@@ -1,5 +1,7 @@
 package io.lockstep.controller.leader.dataflow;
 
+import io.lockstep.protocol.cluster.ProjectorSpan;
+
 import com.google.common.collect.Streams;
 import io.lockstep.controller.leader.state.NodeTracker;
 import io.lockstep.controller.leader.state.RebalancingGate;
@@ -37,6 +39,8 @@ public final class DataflowPlacer {
     private final ReadLoadMonitor readLoads;
     private final PinRetention pins;
     private final RebalancingGate rebalancing;
+    private final PartitionCountUpdater partitionCounts;
+    private final ProjectorBalancer balancer;
     private @Nullable LayoutInputs plannedInputs;
 
     private record LayoutInputs(
@@ -52,6 +56,8 @@ public final class DataflowPlacer {
         this.health = health;
         this.pins = new PinRetention(uncommitted, health);
         this.readLoads = new ReadLoadMonitor(uncommitted, nodes);
+        this.partitionCounts = new PartitionCountUpdater(uncommitted, rebalancing);
+        this.balancer = new ProjectorBalancer(uncommitted, nodes, rebalancing);
     }
 
     /** Adds a hidden dataflow and returns its id. Throws 57P03, and changes nothing, if a role has no live node. */
@@ -68,7 +74,8 @@ public final class DataflowPlacer {
                 projectors.size(),
                 views.size(),
                 uncommitted.metadata().current().settings().resolveFanOutBudgetRows());
-        uncommitted.metadata().putDataflow(new Dataflow(definition, projectors, views, Dataflow.NEVER, Dataflow.NEVER));
+        ProjectorSpan span = balancer.chooseInitialSpan(definition, views.stream().mapToInt(List::size).sum());
+        uncommitted.metadata().putDataflow(new Dataflow(definition, balancer.mapPartitions(span, projectors.size(), projectors), views, Dataflow.NEVER, Dataflow.NEVER).withProjectorSpan(span));
         return id;
     }
 
@@ -93,36 +100,52 @@ public final class DataflowPlacer {
                         PartitionPlanner.selectLiveNodes(metadata, Role.PROJECTOR, target.projectorNodeIds()),
                         Collections.nCopies(views.size(), List.of()),
                         Dataflow.NEVER,
-                        Dataflow.NEVER));
+                        Dataflow.NEVER).withProjectorSpan(target.projectorSpan()));
     }
 
     void updateTargetLayouts() {
         updateLayouts(rebalancing.isOpen());
         balanceReadLoad();
+        balancer.balanceLoads();
+    }
+
+    /** Replaces the projectors of a hidden dataflow whose scan is large. Replicas emit identical streams, so the views continue. */
+    void spreadLargeScan(Dataflow dataflow) {
+        List<List<Integer>> layout = getLayout(Role.PROJECTOR);
+        if (!balancer.shouldSpreadScan(dataflow) || layout.size() != dataflow.projectorNodeIds().size()) {
+            return;
+        }
+        List<List<Integer>> liveLayout = PartitionPlanner.selectLiveNodes(uncommitted.metadata().current(), Role.PROJECTOR, layout);
+        if (liveLayout.stream().noneMatch(List::isEmpty)) {
+            Dataflow spread = balancer.spreadDataflow(dataflow, "its initial scan is large");
+            uncommitted.metadata().putDataflow(spread.withPlacement(liveLayout, spread.viewNodeIds()));
+        }
     }
 
     /** Takes one step toward the target layout with an active dataflow, and returns whether further ones are needed. */
     boolean moveDataflow(Dataflow dataflow) {
+        List<List<Integer>> projectors = listTargetProjectors(dataflow, getLayout(Role.PROJECTOR).size());
         Dataflow moved = dataflow.withPlacement(
-                planStep(dataflow, Role.PROJECTOR, getLayout(Role.PROJECTOR)),
+                planStep(dataflow, Role.PROJECTOR, projectors),
                 pins.addPinnedReplicas(dataflow, planStep(dataflow, Role.VIEW, getLayout(Role.VIEW))));
         uncommitted.metadata().putDataflow(moved);
-        return DataflowHealth.ROLES.stream()
-                .anyMatch(role -> !moved.getNodeIds(role).equals(getLayout(role)));
+        return !moved.projectorNodeIds().equals(projectors) || !moved.viewNodeIds().equals(getLayout(Role.VIEW));
     }
 
     /** Like {@link #moveDataflow}. A feed is never rebuilt, so it may have another number of partitions than the layout. */
     void moveChangeFeed(Dataflow feed) {
-        List<List<Integer>> layout = getLayout(Role.PROJECTOR);
-        List<List<Integer>> targets = IntStream.range(0, feed.projectorNodeIds().size())
-                .mapToObj(partition -> layout.get(partition % layout.size()))
-                .toList();
+        List<List<Integer>> targets = listTargetProjectors(feed, feed.projectorNodeIds().size());
         uncommitted
                 .metadata()
                 .putDataflow(feed.withPlacement(planStep(feed, Role.PROJECTOR, targets), feed.viewNodeIds()));
     }
 
+    private List<List<Integer>> listTargetProjectors(Dataflow dataflow, int partitionCount) {
+        return balancer.mapPartitions(dataflow.projectorSpan(), partitionCount, getLayout(Role.PROJECTOR));
+    }
+
     private void updateLayouts(boolean mayRebalance) {
+        partitionCounts.updateCounts();
         ClusterMetadata metadata = uncommitted.metadata().current();
         LayoutInputs inputs = new LayoutInputs(
                 metadata.settings(),
@@ -190,8 +213,10 @@ public final class DataflowPlacer {
         List<List<Integer>> result = new ArrayList<>();
         for (int partition = 0; partition < layout.size(); partition++) {
             List<Integer> target = layout.get(partition);
+            // The projectors of an overloaded dataflow cannot catch up before their old replicas have left.
+            long currentLagCuts = role == Role.PROJECTOR ? health.findLeastLagCuts(dataflow, partition) : 0;
             DataflowHealth.Partition state =
-                    health.assessReplicas(dataflow.id(), role, partition, target, DataflowHealth.TOLERATED_LAG_CUTS);
+                    health.assessReplicas(dataflow.id(), role, partition, target, DataflowHealth.TOLERATED_LAG_CUTS + currentLagCuts);
             Set<Integer> nodeIds = new TreeSet<>(target);
             if (!state.isCaughtUp() || !state.failures().isEmpty()) {
                 nodeIds.addAll(current.get(partition));

@@ -79,6 +79,8 @@ public final class DataflowSupervisor {
         for (Dataflow dataflow : selected) {
             if (dataflow.definition().isChangeFeed()) {
                 placer.moveChangeFeed(dataflow);
+            } else if (dataflow.state() == Dataflow.State.BUILDING) {
+                placer.spreadLargeScan(dataflow);
             }
             if (dataflow.state() != Dataflow.State.ACTIVE || placer.moveDataflow(dataflow)) {
                 worklist.markUnsettled(dataflow);
@@ -175,8 +177,8 @@ public final class DataflowSupervisor {
     private boolean hasOutdatedSettings(Dataflow dataflow) {
         DataflowDefinition definition = dataflow.definition();
         ClusterSettings settings = metadata.current().settings();
-        return definition.projectorPartitions() != settings.projectorPartitions()
-                || definition.viewPartitions() != settings.viewPartitions()
+        return definition.projectorPartitions() != settings.chosenProjectorPartitions()
+                || definition.viewPartitions() != settings.chosenViewPartitions()
                 || (definition.fanOutBudgetRows() != settings.resolveFanOutBudgetRows()
                         && flatJoins.hasFlatJoin(dataflow));
     }

@@ -35,6 +35,15 @@ public final class PartitionLimits {
         }
     }
 
+    static boolean areSettingsAllowed(ClusterMetadata metadata, ClusterSettings next) {
+        try {
+            checkSettings(metadata, next);
+            return true;
+        } catch (SqlException _) {
+            return false;
+        }
+    }
+
     static void checkDataflowCount(ClusterMetadata metadata, long dataflowCount) {
         for (ClusterNode node : listHosts(metadata)) {
             checkBytes(node, dataflowCount, estimateBytes(metadata, metadata.settings(), node));
@@ -71,12 +80,16 @@ public final class PartitionLimits {
         int viewReplicas = settings.viewReplicas() == ClusterSettings.AUTOMATIC
                 ? PartitionPlanner.MIN_AUTOMATIC_VIEW_REPLICAS
                 : settings.viewReplicas();
-        long viewCount = countReplicas(metadata, node, Role.VIEW, settings.viewPartitions(), viewReplicas);
+        long viewCount = countReplicas(metadata, node, Role.VIEW, settings.chosenViewPartitions(), viewReplicas);
         long projectorCount = countReplicas(
-                metadata, node, Role.PROJECTOR, settings.projectorPartitions(), settings.projectorReplicas());
+                metadata, node, Role.PROJECTOR, settings.chosenProjectorPartitions(), settings.projectorReplicas());
+        if (settings.projectorPartitions() == ClusterSettings.AUTOMATIC) {
+            // Half of the replica sets may run all partitions.
+            projectorCount = Math.min(settings.chosenProjectorPartitions(), 2 * projectorCount);
+        }
         return Math.max(0, viewCount - 1) * VIEW_REPLICA_BYTES
                 + Math.max(0, projectorCount - 1) * PROJECTOR_REPLICA_BYTES
-                + projectorCount * (settings.viewPartitions() - 1) * DESTINATION_BYTES;
+                + projectorCount * (settings.chosenViewPartitions() - 1) * DESTINATION_BYTES;
     }
 
     /** Returns the share of {@code node} after the loss of one other node with {@code role}. */

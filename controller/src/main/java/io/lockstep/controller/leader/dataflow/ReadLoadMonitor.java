@@ -60,7 +60,7 @@ final class ReadLoadMonitor {
     }
 
     private long[] measureLoads(double elapsedSeconds) {
-        long[] loads = new long[uncommitted.metadata().current().settings().viewPartitions()];
+        long[] loads = new long[uncommitted.metadata().current().settings().chosenViewPartitions()];
         Map<ReplicaId, Long> costs = collectCosts(loads.length);
         // A restart resets the count of a replica.
         costs.forEach((replica, cost) -> loads[replica.partition()] +=

@@ -1,0 +1,255 @@
+package io.lockstep.controller.leader.dataflow;
+
+import java.util.stream.IntStream;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import com.google.common.math.IntMath;
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
+import io.lockstep.controller.leader.state.MetadataEditor;
+import io.lockstep.controller.leader.state.NodeTracker;
+import io.lockstep.controller.leader.state.RebalancingGate;
+import io.lockstep.controller.leader.state.UncommittedState;
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.cluster.ProjectorSpan;
+import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.cluster.Role;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Chooses the {@link ProjectorSpan} of each dataflow. On one replica set, its exchanges cross no network and wait for no
+ * other machine. So it <em>spreads</em> over all sets only for a large build or an overload, and then <em>contracts</em> to
+ * the fewest that carry its load. See journal/design/projector-spans.md.
+ */
+final class ProjectorBalancer {
+    private static final Logger LOG = LoggerFactory.getLogger(ProjectorBalancer.class);
+
+    // Loads count only the operators. The same event loops also receive entries, send frames and serve clients.
+    private static final double OVERLOAD = 0.5;
+    private static final double MAX_CONTRACTED_LOAD = 0.3;
+
+    /** About a second of work. Spreading repeats it. */
+    private static final long MIN_SPREAD_SCAN_ROWS = 1_000_000;
+
+    /** Doubles with each overload of a dataflow, so that a periodic load does not keep moving it. */
+    private static final long MIN_CONTRACTION_DELAY_NANOS = MINUTES.toNanos(1);
+
+    private static final int MAX_DELAY_DOUBLINGS = 10;
+
+    /** A set sends each cut to every view replica of its partitions. */
+    private static final int MAX_VIEW_REPLICAS_PER_SET = 32;
+
+    private final MetadataEditor metadata;
+    private final NodeTracker nodes;
+    private final RebalancingGate rebalancing;
+    private final ProjectorLoadMonitor monitor;
+    private final ConditionTimer contractionTimer;
+    private final Map<Long, Integer> overloadCounts = new HashMap<>();
+    private double[] previousSetLoads = {};
+
+    ProjectorBalancer(UncommittedState uncommitted, NodeTracker nodes, RebalancingGate rebalancing) {
+        this.metadata = uncommitted.metadata();
+        this.nodes = nodes;
+        this.rebalancing = rebalancing;
+        monitor = new ProjectorLoadMonitor(uncommitted, nodes);
+        contractionTimer = new ConditionTimer(uncommitted);
+    }
+
+    /** Returns the span of a new dataflow. Only half of the sets are homes, because each home receives every log entry. */
+    ProjectorSpan chooseInitialSpan(DataflowDefinition definition, int viewReplicaCount) {
+        if (!isAutomatic()) {
+            return ProjectorSpan.createFull(definition);
+        }
+        int[] weights = new int[Math.max(1, getSetCount() / 2)];
+        for (Dataflow other : weights.length == 1 ? List.<Dataflow>of() : metadata.dataflows().values()) {
+            boolean isReplaced = other.indexId() == definition.indexId() || other.indexId() == definition.relationId();
+            if (other.state() != Dataflow.State.RETIRED && (!isReplaced || other.definition().isChangeFeed())) {
+                weights[other.projectorSpan().homeSet() % weights.length] += estimateWeight(other.definition());
+            }
+        }
+        return new ProjectorSpan(Ints.indexOf(weights, Ints.min(weights)), computeMinSetCount(viewReplicaCount));
+    }
+
+    /** Returns the replica set of {@code layout} for each partition of a dataflow. */
+    List<List<Integer>> mapPartitions(ProjectorSpan span, int partitionCount, List<List<Integer>> layout) {
+        ProjectorSpan effective = isAutomatic() ? span : span.withSetCount(layout.size());
+        List<List<Integer>> nodeIds = new ArrayList<>();
+        for (int partition = 0; partition < partitionCount; partition++) {
+            nodeIds.add(layout.get(effective.computeSetIndex(partition, layout.size())));
+        }
+        return nodeIds;
+    }
+
+    /** Returns whether the initial scan of {@code dataflow} is worth starting again on all sets. */
+    boolean shouldSpreadScan(Dataflow dataflow) {
+        if (!canSpread(dataflow) || hasExpiredStartCut(dataflow)) {
+            return false;
+        }
+        long rowCount = 0;
+        for (int partition = 0; partition < dataflow.projectorNodeIds().size(); partition++) {
+            long partitionRowCount = 0;
+            for (int nodeId : dataflow.projectorNodeIds().get(partition)) {
+                ReplicaProgress progress = nodes.findProgress(nodeId, dataflow.id(), Role.PROJECTOR, partition);
+                if (progress != null && progress.appliedCut() == ReplicaProgress.NO_CUT) {
+                    partitionRowCount = Math.max(partitionRowCount, progress.rowsTotal());
+                }
+            }
+            rowCount += partitionRowCount;
+        }
+        return rowCount >= MIN_SPREAD_SCAN_ROWS;
+    }
+
+    /** Stores the span over all sets, and returns the changed dataflow. */
+    Dataflow spreadDataflow(Dataflow dataflow, String cause) {
+        return resizeSpan(dataflow, getSetCount(), cause);
+    }
+
+    /** Changes the spans whose loads call for it. The replicas then move toward them. */
+    void balanceLoads() {
+        Map<Long, double[]> loads = isAutomatic() && getSetCount() > 1 ? monitor.pollLoads() : null;
+        if (loads == null) {
+            return;
+        }
+        overloadCounts.keySet().retainAll(metadata.dataflows().keySet());
+        double[] setLoads = new double[getSetCount()];
+        loads.forEach((id, partitionLoads) -> addLoads(setLoads, getSpan(id), partitionLoads, 1));
+        for (int set = 0; set < setLoads.length && previousSetLoads.length == setLoads.length; set++) {
+            if (Math.min(setLoads[set], previousSetLoads[set]) > OVERLOAD) {
+                relieveSet(set, loads, setLoads);
+            }
+        }
+        previousSetLoads = setLoads.clone();
+        boolean mayContract = rebalancing.isOpen();
+        for (Dataflow dataflow : List.copyOf(metadata.dataflows().values())) {
+            contractIfDue(dataflow, loads.get(dataflow.id()), setLoads, mayContract);
+        }
+    }
+
+    /** The load of a saturated set does not show how many sets it needs, so its heaviest dataflow gets all of them. */
+    private void relieveSet(int set, Map<Long, double[]> loads, double[] setLoads) {
+        Comparator<Dataflow> byLoad = Comparator.comparingDouble(dataflow -> {
+            double[] ownLoads = new double[setLoads.length];
+            addLoads(ownLoads, dataflow.projectorSpan(), requireNonNull(loads.get(dataflow.id())), 1);
+            return ownLoads[set];
+        });
+        // A saturated worker runs its dataflows in turns, so the next sample shows whether another one must follow.
+        loads.keySet().stream()
+                .map(metadata::getDataflow)
+                .filter(dataflow -> canSpread(dataflow) && usesSet(dataflow, set))
+                .max(byLoad)
+                .ifPresent(dataflow -> {
+                    overloadCounts.merge(dataflow.id(), 1, Integer::sum);
+                    String cause = "it uses projectors that are busy for %.0f%% of the time".formatted(100 * setLoads[set]);
+                    moveLoads(setLoads, dataflow, spreadDataflow(dataflow, cause), requireNonNull(loads.get(dataflow.id())));
+                });
+    }
+
+    private void contractIfDue(Dataflow dataflow, double @Nullable [] loads, double[] setLoads, boolean mayContract) {
+        int setCount = loads == null ? Integer.MAX_VALUE : findFewestSets(dataflow, loads, setLoads);
+        int doublingCount = Math.clamp(overloadCounts.getOrDefault(dataflow.id(), 0) - 1, 0, MAX_DELAY_DOUBLINGS);
+        boolean isDue = contractionTimer.hasHeld(
+                dataflow.id(), setCount < getCurrentSetCount(dataflow), MIN_CONTRACTION_DELAY_NANOS << doublingCount);
+        // Until the start cut has expired, a new replica repeats the build instead of copying its result.
+        if (isDue && loads != null && mayContract && hasExpiredStartCut(dataflow)) {
+            contractionTimer.reset(dataflow.id());
+            String cause = "it needs %.0f%% of one node's projectors".formatted(100 * Arrays.stream(loads).sum());
+            moveLoads(setLoads, dataflow, resizeSpan(dataflow, setCount, cause), loads);
+        }
+    }
+
+    /** Returns the smallest span whose sets can take the {@code loads} of {@code dataflow} besides those of the others. */
+    private int findFewestSets(Dataflow dataflow, double[] loads, double[] setLoads) {
+        int setCount = computeMinSetCount(
+                dataflow.viewNodeIds().stream().mapToInt(List::size).sum());
+        for (; setCount < getCurrentSetCount(dataflow); setCount *= 2) {
+            ProjectorSpan span = dataflow.projectorSpan().withSetCount(setCount);
+            double[] predictedLoads = setLoads.clone();
+            addLoads(predictedLoads, dataflow.projectorSpan(), loads, -1);
+            addLoads(predictedLoads, span, loads, 1);
+            double[] usedLoads = new double[setCount];
+            Arrays.setAll(usedLoads, partition -> predictedLoads[span.computeSetIndex(partition, setLoads.length)]);
+            if (Doubles.max(usedLoads) <= MAX_CONTRACTED_LOAD) {
+                break;
+            }
+        }
+        return setCount;
+    }
+
+    private Dataflow resizeSpan(Dataflow dataflow, int setCount, String cause) {
+        LOG.info(
+                "Running dataflow {} of {} on {} of {} projector replica sets, because {}",
+                dataflow.id(),
+                dataflow.definition().relationName(),
+                setCount,
+                getSetCount(),
+                cause);
+        Dataflow resized = dataflow.withProjectorSpan(dataflow.projectorSpan().withSetCount(setCount));
+        metadata.putDataflow(resized);
+        return resized;
+    }
+
+    private static void moveLoads(double[] setLoads, Dataflow before, Dataflow after, double[] partitionLoads) {
+        addLoads(setLoads, before.projectorSpan(), partitionLoads, -1);
+        addLoads(setLoads, after.projectorSpan(), partitionLoads, 1);
+    }
+
+    private static void addLoads(double[] setLoads, ProjectorSpan span, double[] partitionLoads, int sign) {
+        for (int partition = 0; partition < partitionLoads.length; partition++) {
+            setLoads[span.computeSetIndex(partition, setLoads.length)] += sign * partitionLoads[partition];
+        }
+    }
+
+    private boolean usesSet(Dataflow dataflow, int set) {
+        return IntStream.range(0, getCurrentSetCount(dataflow))
+                .anyMatch(partition -> dataflow.projectorSpan().computeSetIndex(partition, getSetCount()) == set);
+    }
+
+    private static int estimateWeight(DataflowDefinition definition) {
+        return 1 + (definition.layout() == null ? 0 : definition.layout().lookups().size());
+    }
+
+    private int computeMinSetCount(int viewReplicaCount) {
+        return Math.min(
+                getSetCount(),
+                IntMath.ceilingPowerOfTwo(Math.max(1, Math.ceilDiv(viewReplicaCount, MAX_VIEW_REPLICAS_PER_SET))));
+    }
+
+    private boolean canSpread(Dataflow dataflow) {
+        return isAutomatic()
+                && dataflow.state() != Dataflow.State.RETIRED
+                && getCurrentSetCount(dataflow) < Math.min(getSetCount(), dataflow.projectorNodeIds().size());
+    }
+
+    private boolean hasExpiredStartCut(Dataflow dataflow) {
+        return dataflow.definition().startCut().number()
+                < metadata.current().retainedCut().number();
+    }
+
+    private ProjectorSpan getSpan(long dataflowId) {
+        return metadata.getDataflow(dataflowId).projectorSpan();
+    }
+
+    private int getCurrentSetCount(Dataflow dataflow) {
+        return Math.min(dataflow.projectorSpan().setCount(), getSetCount());
+    }
+
+    private int getSetCount() {
+        return metadata.current().settings().chosenProjectorPartitions();
+    }
+
+    private boolean isAutomatic() {
+        return metadata.current().settings().projectorPartitions() == ClusterSettings.AUTOMATIC;
+    }
+}

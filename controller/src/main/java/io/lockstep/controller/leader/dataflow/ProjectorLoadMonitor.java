@@ -1,0 +1,89 @@
+package io.lockstep.controller.leader.dataflow;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Iterables;
+import io.lockstep.controller.leader.state.NodeTracker;
+import io.lockstep.controller.leader.state.UncommittedState;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.view.ReplicaId;
+import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.cluster.Role;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Derives from the heartbeats the <em>load</em> of each projector partition: the share of one node's workers that it uses. */
+final class ProjectorLoadMonitor {
+    static final long SAMPLE_INTERVAL_NANOS = SECONDS.toNanos(5);
+
+    /** A replica that catches up or is stuck does not show the load, and a slow machine overstates it. */
+    private static final Comparator<ReplicaSample> MOST_REPRESENTATIVE_FIRST =
+            Comparator.comparing(ReplicaSample::isLagging).thenComparingDouble(ReplicaSample::load);
+
+    private record ReplicaSample(boolean isLagging, double load) {}
+
+    private final UncommittedState uncommitted;
+    private final NodeTracker nodes;
+    private Map<ReplicaId, Long> previousBusyNanos = Map.of();
+    private long lastSampleNanos;
+
+    ProjectorLoadMonitor(UncommittedState uncommitted, NodeTracker nodes) {
+        this.uncommitted = uncommitted;
+        this.nodes = nodes;
+        lastSampleNanos = uncommitted.loop().nowNanos();
+    }
+
+    /**
+     * Returns, once per interval, the loads by dataflow id and partition. A dataflow is missing if one of its partitions has
+     * no replica that ran throughout the interval.
+     */
+    @Nullable
+    Map<Long, double[]> pollLoads() {
+        long elapsedNanos = uncommitted.loop().nowNanos() - lastSampleNanos;
+        if (elapsedNanos < SAMPLE_INTERVAL_NANOS) {
+            return null;
+        }
+        lastSampleNanos += elapsedNanos;
+        Map<Long, double[]> loads = new TreeMap<>();
+        Map<ReplicaId, Long> busyNanos = new HashMap<>();
+        for (Dataflow dataflow : uncommitted.metadata().dataflows().values()) {
+            double[] partitionLoads = new double[dataflow.projectorNodeIds().size()];
+            boolean isComplete = true;
+            for (int partition = 0; partition < partitionLoads.length; partition++) {
+                ReplicaSample sample = samplePartition(dataflow, partition, elapsedNanos, busyNanos);
+                isComplete &= sample != null;
+                partitionLoads[partition] = sample == null ? 0 : sample.load();
+            }
+            if (isComplete) {
+                loads.put(dataflow.id(), partitionLoads);
+            }
+        }
+        previousBusyNanos = busyNanos;
+        return loads;
+    }
+
+    private @Nullable ReplicaSample samplePartition(
+            Dataflow dataflow, int partition, long elapsedNanos, Map<ReplicaId, Long> busyNanos) {
+        ReplicaSample best = null;
+        for (int nodeId : Iterables.filter(dataflow.projectorNodeIds().get(partition), nodes::isLive)) {
+            ReplicaProgress progress = nodes.findProgress(nodeId, dataflow.id(), Role.PROJECTOR, partition);
+            if (progress == null || progress.appliedCut() == ReplicaProgress.NO_CUT) {
+                continue;
+            }
+            var replica = new ReplicaId(dataflow.id(), partition, nodeId);
+            busyNanos.put(replica, progress.busyNanos());
+            Long previousNanos = previousBusyNanos.get(replica);
+            // A restart resets the count.
+            if (previousNanos != null && previousNanos <= progress.busyNanos()) {
+                var sample = new ReplicaSample(
+                        nodes.getKnownCut(nodeId, progress) - progress.appliedCut() > DataflowHealth.CAUGHT_UP_LAG_CUTS,
+                        (double) (progress.busyNanos() - previousNanos) / elapsedNanos);
+                best = best == null || MOST_REPRESENTATIVE_FIRST.compare(sample, best) < 0 ? sample : best;
+            }
+        }
+        return best;
+    }
+}

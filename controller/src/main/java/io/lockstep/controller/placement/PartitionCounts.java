@@ -1,0 +1,52 @@
+package io.lockstep.controller.placement;
+
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.Role;
+import java.util.List;
+
+/** Derives the automatic partition counts from the nodes. See journal/design/partition-counts.md. */
+public final class PartitionCounts {
+    private static final int NODES_PER_PARTITION = 3;
+
+    /** The messages of an exchange grow with the square of the count. */
+    private static final int MAX_PROJECTOR_PARTITIONS = 32;
+
+    private PartitionCounts() {}
+
+    /** Returns the nodes that count. A dead one does until it is removed, so that no failure causes a rebuild. */
+    public static List<ClusterNode> listServers(ClusterMetadata metadata) {
+        return metadata.nodes().values().stream()
+                .filter(node -> !node.draining()
+                        && (node.hasRole(Role.SHARD) || node.hasRole(Role.PROJECTOR) || node.hasRole(Role.VIEW)))
+                .toList();
+    }
+
+    /** Returns the settings with the counts that suit the nodes. While dataflows exist, a count changes only if it is far off. */
+    public static ClusterSettings chooseCounts(ClusterMetadata metadata) {
+        ClusterSettings settings = metadata.settings();
+        List<ClusterNode> servers = listServers(metadata);
+        int viewHostCount = countHosts(servers, Role.VIEW);
+        int projectorHostCount = countHosts(servers, Role.PROJECTOR);
+        int viewCount = Math.clamp(viewHostCount / NODES_PER_PARTITION, 1, ClusterSettings.MAX_VIEW_PARTITIONS);
+        int projectorCount = Integer.highestOneBit(Math.clamp(
+                Math.min(servers.size() / NODES_PER_PARTITION, projectorHostCount / settings.projectorReplicas()),
+                1,
+                Math.min(MAX_PROJECTOR_PARTITIONS, settings.shardCount())));
+        return metadata.dataflows().isEmpty()
+                ? settings.withChosenPartitions(viewCount, projectorCount)
+                : settings.withChosenPartitions(
+                        applyHysteresis(settings.chosenViewPartitions(), viewCount, viewHostCount),
+                        applyHysteresis(settings.chosenProjectorPartitions(), projectorCount, projectorHostCount));
+    }
+
+    /** A change rebuilds every index. It pays once the count doubles, or the partitions no longer have two nodes each. */
+    private static int applyHysteresis(int currentCount, int idealCount, int hostCount) {
+        return idealCount >= 2 * currentCount || hostCount < 2 * currentCount ? idealCount : currentCount;
+    }
+
+    private static int countHosts(List<ClusterNode> servers, Role role) {
+        return (int) servers.stream().filter(node -> node.hasRole(role)).count();
+    }
+}
