@@ -1,5 +1,11 @@
 package io.lockstep.projector;
 
+import io.lockstep.protocol.cluster.Role;
+
+import io.lockstep.protocol.cluster.NodeDescriptor;
+
+import io.lockstep.protocol.cluster.ClusterNode;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -81,7 +87,7 @@ final class ProjectorFixture {
     UnaryOperator<StateStoreFactory> storeDecorator = UnaryOperator.identity();
     private final NodeRuntime driver;
     private final long memoryBytes;
-    private final int nodePairCount;
+    private final Map<Integer, ClusterNode> nodes = new TreeMap<>();
     private final StreamSubscriber subscriber;
     private final Map<Long, Dataflow> dataflows = new TreeMap<>();
     private final Map<Integer, Supplier<List<ReplicaProgress>>> progressSources = new HashMap<>();
@@ -89,6 +95,7 @@ final class ProjectorFixture {
     private final MutableClusterView cluster;
     private Catalog catalog = Catalog.EMPTY;
     private Cut retainedCut;
+    private int usedPairCount;
 
     ProjectorFixture(long seed, long memoryBytes) {
         this(seed, memoryBytes, 1);
@@ -96,7 +103,7 @@ final class ProjectorFixture {
 
     /** Creates the tables a, b and c, each with the columns (id, ref, amount, label). */
     ProjectorFixture(long seed, long memoryBytes, int nodePairCount) {
-        this.nodePairCount = nodePairCount;
+        usedPairCount = nodePairCount;
         this.memoryBytes = memoryBytes;
         simulation = new Simulation(seed);
         driver = simulation.node(0).start();
@@ -169,10 +176,7 @@ final class ProjectorFixture {
                 fanOutBudgetRows == 0 ? null : IndexLayout.choose(plan, keys, isFlat, viewPartitions, 2));
         var dataflow = new Dataflow(
                 definition,
-                IntStream.range(0, projectorPartitions)
-                        .map(partition -> partition % nodePairCount)
-                        .mapToObj(pair -> List.of(2 * pair + 1, 2 * pair + 2))
-                        .toList(),
+                listReplicaSets(projectorPartitions),
                 List.of(),
                 Dataflow.NEVER,
                 Dataflow.NEVER);
@@ -182,9 +186,31 @@ final class ProjectorFixture {
                 query,
                 plan,
                 IntStream.range(0, viewPartitions)
-                        .mapToObj(partition -> new ViewModel(dataflow, partition, subscriber))
+                        .mapToObj(partition -> new ViewModel(dataflow, partition, subscriber, cluster))
                         .toList()));
         return views.getLast();
+    }
+
+    /** Replaces the projectors of all dataflows at once by those of the first {@code pairCount} pairs. */
+    void usePairs(int pairCount) {
+        usedPairCount = pairCount;
+        dataflows.replaceAll((_, dataflow) ->
+                dataflow.withPlacement(listReplicaSets(dataflow.projectorNodeIds().size()), dataflow.viewNodeIds()));
+        cluster.publishMetadata(createMetadata());
+    }
+
+    private List<List<Integer>> listReplicaSets(int partitionCount) {
+        return IntStream.range(0, partitionCount)
+                .map(partition -> partition % usedPairCount)
+                .mapToObj(pair -> List.of(2 * pair + 1, 2 * pair + 2))
+                .toList();
+    }
+
+    /** Publishes that a projector node is up, with this share of its capacity. */
+    void setCapacityPercent(int nodeId, int percent) {
+        var descriptor = new NodeDescriptor(nodeId, List.of(Role.PROJECTOR), "", "", "", "");
+        nodes.put(nodeId, new ClusterNode(descriptor, 1, ClusterNode.Liveness.UP, false).withCapacityPercent(percent));
+        cluster.publishMetadata(createMetadata());
     }
 
     void upsertRow(String table, long id, @Nullable Long ref, @Nullable String amount, @Nullable String label) {
@@ -328,7 +354,7 @@ final class ProjectorFixture {
                 1,
                 ClusterSettings.DEFAULT,
                 catalog,
-                Map.of(),
+                new TreeMap<>(nodes),
                 groups.getFirst(),
                 groups,
                 new TreeMap<>(dataflows),

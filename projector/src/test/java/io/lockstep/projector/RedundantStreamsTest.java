@@ -1,5 +1,7 @@
 package io.lockstep.projector;
 
+import io.lockstep.simulation.SimulatedNetwork;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.stream.Frame;
@@ -45,6 +47,44 @@ class RedundantStreamsTest {
             fixture.startProjector(nodeId);
             assertCutsArriveInTime(300);
         }
+        fixture.assertViewsAreExact();
+    }
+
+    @Test
+    void eitherNodeOfOnePairCarriesAllPartitionsWithoutItsSibling() {
+        fixture.usePairs(1);
+        startViews();
+        simulation.network().setInterceptor((sender, destination, message) -> {
+            assertThat(message instanceof StreamMessage.Frames && destination.nodeId() != 0 && destination.nodeId() != sender.nodeId())
+                    .as("an exchange crosses the network")
+                    .isFalse();
+            return message;
+        });
+        assertCutsArriveInTime(100);
+        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
+        for (int nodeId : ProjectorFixture.PROJECTOR_NODE_IDS) {
+            simulation.node(nodeId).pauseFor(CUT_INTERVAL.multipliedBy(20));
+            assertCutsArriveInTime(100);
+            simulation.node(nodeId).crash();
+            assertCutsArriveInTime(100);
+            fixture.startProjector(nodeId);
+            assertCutsArriveInTime(300);
+        }
+
+        fixture.assertViewsAreExact();
+    }
+
+    @Test
+    void buildContinuesWhenItsProjectorsAreReplacedWithinTheInitialCut() {
+        IntStream.range(0, 40_000).forEach(id -> fixture.upsertRow("a", id, (long) id % KEY_COUNT, null, null));
+        IntStream.range(0, KEY_COUNT).forEach(id -> fixture.upsertRow("b", id, null, null, "label " + id));
+        fixture.usePairs(1);
+        ProjectorFixture.MaintainedView view = fixture.createView(JOIN, false, PARTITION_COUNT, PARTITION_COUNT);
+        simulation.runUntil(() -> view.countChanges() > 0, Duration.ofMinutes(1));
+        assertThat(view.countChanges()).isLessThan(40_000);
+
+        fixture.usePairs(PARTITION_COUNT);
+
         fixture.assertViewsAreExact();
     }
 

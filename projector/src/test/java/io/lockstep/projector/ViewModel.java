@@ -1,5 +1,7 @@
 package io.lockstep.projector;
 
+import io.lockstep.protocol.cluster.ClusterView;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Multiset;
@@ -42,7 +44,7 @@ final class ViewModel implements StreamSubscriber.Listener {
     private long previousWeight;
     private long adjacentUpdateCount;
 
-    ViewModel(Dataflow dataflow, int viewPartition, StreamSubscriber subscriber) {
+    ViewModel(Dataflow dataflow, int viewPartition, StreamSubscriber subscriber, ClusterView cluster) {
         DataflowDefinition definition = dataflow.definition();
         layout = definition.planLayout();
         lookups = Stream.<Map<ByteKey, byte[]>>generate(HashMap::new)
@@ -51,7 +53,7 @@ final class ViewModel implements StreamSubscriber.Listener {
         appliedCut = definition.startCut().number() - 1;
         StreamId streamId = StreamId.ofViewPartition(definition.id(), viewPartition, definition.projectorPartitions());
         subscription = subscriber.subscribe(
-                streamId, appliedCut, () -> dataflow.projectorNodeIds().get(streamId.producerPartition()), this);
+                streamId, appliedCut, () -> cluster.metadata().getProjectorNodeIds(definition.id(), streamId.producerPartition()), this);
     }
 
     long appliedCut() {

@@ -142,7 +142,8 @@ final class ViewWriter {
                             replica.readCost(),
                             replica.hasRowErrors(),
                             replica.oldestPinnedCut(),
-                            replica.fanOut());
+                            replica.fanOut(),
+ /* busyNanos= */ 0);
                 })
                 .toList();
     }
