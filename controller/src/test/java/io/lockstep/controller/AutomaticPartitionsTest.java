@@ -76,9 +76,12 @@ class AutomaticPartitionsTest {
         startCluster(12, _ -> ControllerCluster.ALL_ROLES);
         List.of("w", "x", "y").forEach(name -> cluster.createView(name, tableScan));
 
-        assertThat(getDataflow("w").projectorNodeIds()).doesNotContainAnyElementsOf(getDataflow("v").projectorNodeIds());
-        assertThat(getDataflow("x").projectorNodeIds()).isEqualTo(getDataflow("v").projectorNodeIds());
-        assertThat(getDataflow("y").projectorNodeIds()).isEqualTo(getDataflow("w").projectorNodeIds());
+        assertThat(getDataflow("w").projectorNodeIds())
+                .doesNotContainAnyElementsOf(getDataflow("v").projectorNodeIds());
+        assertThat(getDataflow("x").projectorNodeIds())
+                .isEqualTo(getDataflow("v").projectorNodeIds());
+        assertThat(getDataflow("y").projectorNodeIds())
+                .isEqualTo(getDataflow("w").projectorNodeIds());
     }
 
     @Test
@@ -134,7 +137,8 @@ class AutomaticPartitionsTest {
         cluster.scannedRowCount = 100_000;
         var result = cluster.startChange(ControllerCluster.defineView("w", tableScan));
         runForSeconds(3);
-        assertThat(countReplicaSets(cluster.listDataflows(Dataflow.State.BUILDING).getFirst()))
+        assertThat(countReplicaSets(
+                        cluster.listDataflows(Dataflow.State.BUILDING).getFirst()))
                 .isOne();
 
         cluster.scannedRowCount = 300_000;

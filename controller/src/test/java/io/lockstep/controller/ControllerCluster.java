@@ -1,9 +1,5 @@
 package io.lockstep.controller;
 
-import io.lockstep.protocol.cluster.FanOutProgress;
-
-import java.util.function.ToDoubleBiFunction;
-
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +15,7 @@ import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.ControllerClient;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.FanOutProgress;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ReplicaFailures;
@@ -58,6 +55,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleBiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -340,10 +338,16 @@ final class ControllerCluster {
     }
 
     private long advanceBusyNanos(int nodeId, Dataflow dataflow, int partition) {
-        double load = projectorLoad.applyAsDouble(dataflow.id(), nodeId) / dataflow.projectorNodeIds().size();
+        double load = projectorLoad.applyAsDouble(dataflow.id(), nodeId)
+                / dataflow.projectorNodeIds().size();
         long nowNanos = simulation.nowNanos();
-        return busyTimes.merge(new ReplicaId(dataflow.id(), partition, nodeId), new BusyTime(0, nowNanos),
-                (last, _) -> new BusyTime(last.busyNanos() + (long) (load * (nowNanos - last.updateNanos())), nowNanos)).busyNanos();
+        return busyTimes
+                .merge(
+                        new ReplicaId(dataflow.id(), partition, nodeId),
+                        new BusyTime(0, nowNanos),
+                        (last, _) -> new BusyTime(
+                                last.busyNanos() + (long) (load * (nowNanos - last.updateNanos())), nowNanos))
+                .busyNanos();
     }
 
     private List<ReplicaProgress> listProgress(int nodeId, ClusterView view) {
@@ -371,8 +375,8 @@ final class ControllerCluster {
                                 role == Role.VIEW ? advanceReadCost(nodeId, dataflow, partition) : 0,
                                 /* hasRowErrors= */ false,
                                 ReplicaProgress.NO_PIN,
- FanOutProgress.NONE,
- role == Role.PROJECTOR ? advanceBusyNanos(nodeId, dataflow, partition) : 0));
+                                FanOutProgress.NONE,
+                                role == Role.PROJECTOR ? advanceBusyNanos(nodeId, dataflow, partition) : 0));
                     }
                 }
             }

@@ -114,8 +114,10 @@ public final class ProjectorHost {
     }
 
     private ProjectorWorker getWorker(StreamId streamId) {
-        return workers.get(
-                ProjectorWorker.computeIndex(cluster.metadata().dataflows().get(streamId.dataflowId()), streamId.producerPartition(), workers.size()));
+        return workers.get(ProjectorWorker.computeIndex(
+                cluster.metadata().dataflows().get(streamId.dataflowId()),
+                streamId.producerPartition(),
+                workers.size()));
     }
 
     private boolean hasCheckpoint(byte[] prefix, long minimumCut) {

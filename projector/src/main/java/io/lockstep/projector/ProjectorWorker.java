@@ -114,7 +114,8 @@ final class ProjectorWorker {
             return 0;
         }
         boolean usesAllWorkers = dataflow.definition().projectorPartitions() > workerCount;
-        return Math.floorMod((usesAllWorkers ? dataflow.projectorSpan().homeSet() : dataflow.id()) + partition, workerCount);
+        return Math.floorMod(
+                (usesAllWorkers ? dataflow.projectorSpan().homeSet() : dataflow.id()) + partition, workerCount);
     }
 
     /** Thread-safe. */
@@ -288,7 +289,8 @@ final class ProjectorWorker {
         listStages().forEach(stage -> orphans.remove(new ByteKey(stage.id().toPrefix())));
         orphans.removeIf(prefix -> {
             StageId id = StageId.fromPrefix(prefix.bytes());
-            return computeIndex(cluster.metadata().dataflows().get(id.dataflowId()), id.partition(), workerCount) != index
+            return computeIndex(cluster.metadata().dataflows().get(id.dataflowId()), id.partition(), workerCount)
+                            != index
                     || waiting.contains(new PartitionId(id.dataflowId(), id.partition()));
         });
         StoreUpdate update = new StoreUpdate();

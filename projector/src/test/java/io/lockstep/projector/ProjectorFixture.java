@@ -1,17 +1,12 @@
 package io.lockstep.projector;
 
-import io.lockstep.protocol.cluster.Role;
-
-import io.lockstep.protocol.cluster.NodeDescriptor;
-
-import io.lockstep.protocol.cluster.ClusterNode;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
 import io.lockstep.projector.input.InputMemory;
 import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -19,8 +14,10 @@ import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.protocol.cluster.MutableClusterView;
+import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.StreamSubscriber;
 import io.lockstep.runtime.NodeRuntime;
@@ -175,11 +172,7 @@ final class ProjectorFixture {
                 /* restoreTarget= */ null,
                 fanOutBudgetRows == 0 ? null : IndexLayout.choose(plan, keys, isFlat, viewPartitions, 2));
         var dataflow = new Dataflow(
-                definition,
-                listReplicaSets(projectorPartitions),
-                List.of(),
-                Dataflow.NEVER,
-                Dataflow.NEVER);
+                definition, listReplicaSets(projectorPartitions), List.of(), Dataflow.NEVER, Dataflow.NEVER);
         dataflows.put(definition.id(), dataflow);
         cluster.publishMetadata(createMetadata());
         views.add(new MaintainedView(
@@ -194,8 +187,8 @@ final class ProjectorFixture {
     /** Replaces the projectors of all dataflows at once by those of the first {@code pairCount} pairs. */
     void usePairs(int pairCount) {
         usedPairCount = pairCount;
-        dataflows.replaceAll((_, dataflow) ->
-                dataflow.withPlacement(listReplicaSets(dataflow.projectorNodeIds().size()), dataflow.viewNodeIds()));
+        dataflows.replaceAll((_, dataflow) -> dataflow.withPlacement(
+                listReplicaSets(dataflow.projectorNodeIds().size()), dataflow.viewNodeIds()));
         cluster.publishMetadata(createMetadata());
     }
 

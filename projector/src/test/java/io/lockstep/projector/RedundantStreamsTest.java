@@ -1,12 +1,11 @@
 package io.lockstep.projector;
 
-import io.lockstep.simulation.SimulatedNetwork;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.simulation.NetworkConditions;
+import io.lockstep.simulation.SimulatedNetwork;
 import io.lockstep.simulation.Simulation;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -55,7 +54,9 @@ class RedundantStreamsTest {
         fixture.usePairs(1);
         startViews();
         simulation.network().setInterceptor((sender, destination, message) -> {
-            assertThat(message instanceof StreamMessage.Frames && destination.nodeId() != 0 && destination.nodeId() != sender.nodeId())
+            assertThat(message instanceof StreamMessage.Frames
+                            && destination.nodeId() != 0
+                            && destination.nodeId() != sender.nodeId())
                     .as("an exchange crosses the network")
                     .isFalse();
             return message;

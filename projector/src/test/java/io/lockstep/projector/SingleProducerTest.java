@@ -26,11 +26,14 @@ class SingleProducerTest {
     void createView() {
         IntStream.rangeClosed(1, 2 * PARTITION_COUNT).forEach(nodeId -> fixture.setCapacityPercent(nodeId, 100));
         simulation.network().setInterceptor((sender, destination, message) -> {
-            if (message instanceof StreamMessage.Frames frames && destination.nodeId() == 0 && !frames.frames().isEmpty()) {
+            if (message instanceof StreamMessage.Frames frames
+                    && destination.nodeId() == 0
+                    && !frames.frames().isEmpty()) {
                 producerIds.add(sender.nodeId());
             } else if (message instanceof ShardMessage.StreamRanges && destination.nodeId() == 1) {
                 simulation.schedule(
-                        firstReplicaInputDelay.toNanos(), () -> simulation.network().deliver(sender, destination, message));
+                        firstReplicaInputDelay.toNanos(),
+                        () -> simulation.network().deliver(sender, destination, message));
                 return null;
             }
             return message;

@@ -1,12 +1,11 @@
 package io.lockstep.projector;
 
-import io.lockstep.protocol.cluster.ClusterView;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import com.google.common.primitives.Ints;
+import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.layout.IndexLayout;
@@ -53,7 +52,10 @@ final class ViewModel implements StreamSubscriber.Listener {
         appliedCut = definition.startCut().number() - 1;
         StreamId streamId = StreamId.ofViewPartition(definition.id(), viewPartition, definition.projectorPartitions());
         subscription = subscriber.subscribe(
-                streamId, appliedCut, () -> cluster.metadata().getProjectorNodeIds(definition.id(), streamId.producerPartition()), this);
+                streamId,
+                appliedCut,
+                () -> cluster.metadata().getProjectorNodeIds(definition.id(), streamId.producerPartition()),
+                this);
     }
 
     long appliedCut() {

@@ -143,7 +143,7 @@ final class ViewWriter {
                             replica.hasRowErrors(),
                             replica.oldestPinnedCut(),
                             replica.fanOut(),
- /* busyNanos= */ 0);
+                            /* busyNanos= */ 0);
                 })
                 .toList();
     }

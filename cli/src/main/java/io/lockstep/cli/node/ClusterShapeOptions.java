@@ -8,7 +8,10 @@ public final class ClusterShapeOptions {
     @Option(names = "--shards", paramLabel = "N", description = "Shards of a new cluster.")
     private int shardCount = ClusterSettings.DEFAULT.shardCount();
 
-    @Option(names = "--view-partitions", paramLabel = "N", description = "Partitions of each view index; 0 derives them from the nodes.")
+    @Option(
+            names = "--view-partitions",
+            paramLabel = "N",
+            description = "Partitions of each view index; 0 derives them from the nodes.")
     private int viewPartitions = ClusterSettings.DEFAULT.viewPartitions();
 
     @Option(
@@ -17,7 +20,10 @@ public final class ClusterShapeOptions {
             description = "Replicas of each view partition; 0 uses all view nodes.")
     private int viewReplicas = ClusterSettings.DEFAULT.viewReplicas();
 
-    @Option(names = "--projector-partitions", paramLabel = "N", description = "Partitions of view maintenance; 0 derives them from the nodes and the load.")
+    @Option(
+            names = "--projector-partitions",
+            paramLabel = "N",
+            description = "Partitions of view maintenance; 0 derives them from the nodes and the load.")
     private int projectorPartitions = ClusterSettings.DEFAULT.projectorPartitions();
 
     @Option(

@@ -41,7 +41,8 @@ public final class PartitionPlanner {
     public static List<List<Integer>> planLayout(
             ClusterMetadata metadata, Role role, List<List<Integer>> current, boolean mayRebalance) {
         ClusterSettings settings = metadata.settings();
-        int partitionCount = role == Role.PROJECTOR ? settings.chosenProjectorPartitions() : settings.chosenViewPartitions();
+        int partitionCount =
+                role == Role.PROJECTOR ? settings.chosenProjectorPartitions() : settings.chosenViewPartitions();
         boolean isNew = current.size() != partitionCount;
         List<List<Integer>> layout = new ArrayList<>(isNew ? Collections.nCopies(partitionCount, List.of()) : current);
         ReplicaPlacer placer = createPlacer(metadata, role, layout);

@@ -1,7 +1,5 @@
 package io.lockstep.controller.state;
 
-import io.lockstep.protocol.cluster.ProjectorSpan;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +12,7 @@ import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowMap;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.MergedCuts;
+import io.lockstep.protocol.cluster.ProjectorSpan;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogDelta;
 import java.util.ArrayList;
@@ -58,12 +57,18 @@ public record MetadataDelta(
                     dataflow.activeFromCut(),
                     dataflow.retiredAtCut(),
                     dataflow.mergedCuts(),
- dataflow.projectorSpan());
+                    dataflow.projectorSpan());
         }
 
         Dataflow applyTo(Dataflow base) {
             return new Dataflow(
-                    base.definition(), projectorNodeIds, viewNodeIds, activeFromCut, retiredAtCut, mergedCuts, Objects.requireNonNullElse(projectorSpan, base.projectorSpan()));
+                    base.definition(),
+                    projectorNodeIds,
+                    viewNodeIds,
+                    activeFromCut,
+                    retiredAtCut,
+                    mergedCuts,
+                    Objects.requireNonNullElse(projectorSpan, base.projectorSpan()));
         }
     }
 

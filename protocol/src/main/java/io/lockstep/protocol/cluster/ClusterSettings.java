@@ -58,7 +58,8 @@ public record ClusterSettings(
         auditPassSeconds = auditPassSeconds == 0 ? DEFAULT_AUDIT_PASS_SECONDS : auditPassSeconds;
         checkRange("audit_pass_seconds", auditPassSeconds, 60, 30 * 86_400);
         chosenViewPartitions = viewPartitions == AUTOMATIC ? Math.max(1, chosenViewPartitions) : viewPartitions;
-        chosenProjectorPartitions = projectorPartitions == AUTOMATIC ? Math.max(1, chosenProjectorPartitions) : projectorPartitions;
+        chosenProjectorPartitions =
+                projectorPartitions == AUTOMATIC ? Math.max(1, chosenProjectorPartitions) : projectorPartitions;
     }
 
     public ClusterSettings(
@@ -108,7 +109,8 @@ public record ClusterSettings(
         return createFromMap(toMap(), viewCount, projectorCount);
     }
 
-    private static ClusterSettings createFromMap(Map<String, Integer> values, int chosenViewPartitions, int chosenProjectorPartitions) {
+    private static ClusterSettings createFromMap(
+            Map<String, Integer> values, int chosenViewPartitions, int chosenProjectorPartitions) {
         int[] fields = values.values().stream().mapToInt(Integer::intValue).toArray();
         return new ClusterSettings(
                 fields[0],
@@ -122,7 +124,8 @@ public record ClusterSettings(
                 fields[8],
                 fields[9],
                 fields[10],
- chosenViewPartitions, chosenProjectorPartitions);
+                chosenViewPartitions,
+                chosenProjectorPartitions);
     }
 
     /** Returns the values by SQL name, in component order. */

@@ -42,7 +42,14 @@ public record Dataflow(
             List<List<Integer>> viewNodeIds,
             long activeFromCut,
             long retiredAtCut) {
-        this(definition, projectorNodeIds, viewNodeIds, activeFromCut, retiredAtCut, MergedCuts.NONE, ProjectorSpan.createFull(definition));
+        this(
+                definition,
+                projectorNodeIds,
+                viewNodeIds,
+                activeFromCut,
+                retiredAtCut,
+                MergedCuts.NONE,
+                ProjectorSpan.createFull(definition));
     }
 
     public long id() {
@@ -58,7 +65,8 @@ public record Dataflow(
         int partitionCount = projectorNodeIds.size();
         int projectorCount = partitionCount == 1
                 ? 0
-                : (int) projectorNodeIds.stream().distinct().count() * projectorNodeIds.getFirst().size();
+                : (int) projectorNodeIds.stream().distinct().count()
+                        * projectorNodeIds.getFirst().size();
         int viewReplicaCount =
                 viewNodeIds.isEmpty() ? 0 : viewNodeIds.getFirst().size();
         return projectorCount + Math.ceilDiv(viewNodeIds.size(), partitionCount) * viewReplicaCount;
@@ -85,7 +93,8 @@ public record Dataflow(
     }
 
     public Dataflow withMergedCuts(MergedCuts cuts) {
-        return new Dataflow(definition, projectorNodeIds, viewNodeIds, activeFromCut, retiredAtCut, cuts, projectorSpan);
+        return new Dataflow(
+                definition, projectorNodeIds, viewNodeIds, activeFromCut, retiredAtCut, cuts, projectorSpan);
     }
 
     public Dataflow withProjectorSpan(ProjectorSpan span) {
@@ -93,10 +102,12 @@ public record Dataflow(
     }
 
     public Dataflow activateAt(long cutNumber) {
-        return new Dataflow(definition, projectorNodeIds, viewNodeIds, cutNumber, retiredAtCut, mergedCuts, projectorSpan);
+        return new Dataflow(
+                definition, projectorNodeIds, viewNodeIds, cutNumber, retiredAtCut, mergedCuts, projectorSpan);
     }
 
     public Dataflow retireAt(long cutNumber) {
-        return new Dataflow(definition, projectorNodeIds, viewNodeIds, activeFromCut, cutNumber, mergedCuts, projectorSpan);
+        return new Dataflow(
+                definition, projectorNodeIds, viewNodeIds, activeFromCut, cutNumber, mergedCuts, projectorSpan);
     }
 }

@@ -62,6 +62,6 @@ public record ReplicaProgress(
                 hasRowErrors,
                 oldestPinnedCut,
                 FanOutProgress.NONE,
- /* busyNanos= */ 0);
+                /* busyNanos= */ 0);
     }
 }

@@ -23,18 +23,19 @@ class ProjectorSpanSimulationTest extends ScriptedSimulationBase {
     @Test
     void readsFollowWritesWhileProjectorsMove() {
         var settings = new ClusterSettings(8, 3, AUTOMATIC, AUTOMATIC, AUTOMATIC, 2, 300);
-        startCluster(NODE_COUNT + 1, settings.withSetting("history_retention_seconds", 5),
+        startCluster(
+                NODE_COUNT + 1,
+                settings.withSetting("history_retention_seconds", 5),
                 id -> id == NODE_COUNT ? List.of(Role.GATEWAY) : List.of(Role.values()));
         simulation.network().setInterceptor((sender, _, message) -> {
-            if (message instanceof StreamMessage.Frames frames && !frames.frames().isEmpty()) {
+            if (message instanceof StreamMessage.Frames frames
+                    && !frames.frames().isEmpty()) {
                 producerIds.add(sender.nodeId());
             }
             return message;
         });
         session = openSession(NODE_COUNT);
-        session.execute(
-                "CREATE TABLE orders (id bigint PRIMARY KEY, product_id bigint)",
-                """
+        session.execute("CREATE TABLE orders (id bigint PRIMARY KEY, product_id bigint)", """
                 CREATE MATERIALIZED VIEW history AS SELECT o.id, s.sold FROM orders o
                 JOIN (SELECT product_id, count(*) AS sold FROM orders GROUP BY 1) s USING (product_id)""");
         assertThat(listProducersAfter(30)).hasSize(2);
@@ -48,8 +49,10 @@ class ProjectorSpanSimulationTest extends ScriptedSimulationBase {
 
         simulation.node(homeIds.getFirst()).crash();
         assertThat(listProducersAfter(5)).containsExactly(homeIds.getLast());
-        assertThat(session.execute("SELECT generation FROM lockstep.view_builds")).isEqualTo("1");
-        assertThat(session.execute("SELECT count(*), min(sold) FROM history")).isEqualTo(orderCount + "," + orderCount / 7);
+        assertThat(session.execute("SELECT generation FROM lockstep.view_builds"))
+                .isEqualTo("1");
+        assertThat(session.execute("SELECT count(*), min(sold) FROM history"))
+                .isEqualTo(orderCount + "," + orderCount / 7);
     }
 
     private List<Integer> listProducersAfter(int seconds) {

@@ -219,8 +219,8 @@ public final class SimulatedCluster {
         RandomGenerator random = simulation.random();
         return switch (random.nextInt(4)) {
             case 0 -> {
-                String name = simulation.drawElement(List.of(
-                        "view_partitions", "view_replicas", "projector_partitions", "projector_replicas"));
+                String name = simulation.drawElement(
+                        List.of("view_partitions", "view_replicas", "projector_partitions", "projector_replicas"));
                 yield name + " = " + random.nextInt(name.endsWith("partitions") ? ClusterSettings.AUTOMATIC : 1, 4);
             }
             case 1 -> "replication_factor = " + random.nextInt(3, 6);

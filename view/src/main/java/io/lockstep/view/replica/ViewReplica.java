@@ -197,7 +197,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                 running != null && hasRowErrors(running.getTables()),
                 running == null ? ReplicaProgress.NO_PIN : findOldestPinnedCut(running.getTables()),
                 running == null ? FanOutProgress.NONE : running.getFanOutProgress(),
- /* busyNanos= */ 0);
+                /* busyNanos= */ 0);
     }
 
     private boolean hasRowErrors(IndexTables tables) {

@@ -1,7 +1,5 @@
 package io.lockstep.controller.leader.dataflow;
 
-import io.lockstep.protocol.cluster.ProjectorSpan;
-
 import com.google.common.collect.Streams;
 import io.lockstep.controller.leader.state.NodeTracker;
 import io.lockstep.controller.leader.state.RebalancingGate;
@@ -14,6 +12,7 @@ import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.cluster.ProjectorSpan;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -24,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,8 +72,17 @@ public final class DataflowPlacer {
                 projectors.size(),
                 views.size(),
                 uncommitted.metadata().current().settings().resolveFanOutBudgetRows());
-        ProjectorSpan span = balancer.chooseInitialSpan(definition, views.stream().mapToInt(List::size).sum());
-        uncommitted.metadata().putDataflow(new Dataflow(definition, balancer.mapPartitions(span, projectors.size(), projectors), views, Dataflow.NEVER, Dataflow.NEVER).withProjectorSpan(span));
+        ProjectorSpan span = balancer.chooseInitialSpan(
+                definition, views.stream().mapToInt(List::size).sum());
+        uncommitted
+                .metadata()
+                .putDataflow(new Dataflow(
+                                definition,
+                                balancer.mapPartitions(span, projectors.size(), projectors),
+                                views,
+                                Dataflow.NEVER,
+                                Dataflow.NEVER)
+                        .withProjectorSpan(span));
         return id;
     }
 
@@ -96,11 +103,12 @@ public final class DataflowPlacer {
         uncommitted
                 .metadata()
                 .putDataflow(new Dataflow(
-                        target.definition().createRestoreSource(id, startCut, partitions),
-                        PartitionPlanner.selectLiveNodes(metadata, Role.PROJECTOR, target.projectorNodeIds()),
-                        Collections.nCopies(views.size(), List.of()),
-                        Dataflow.NEVER,
-                        Dataflow.NEVER).withProjectorSpan(target.projectorSpan()));
+                                target.definition().createRestoreSource(id, startCut, partitions),
+                                PartitionPlanner.selectLiveNodes(metadata, Role.PROJECTOR, target.projectorNodeIds()),
+                                Collections.nCopies(views.size(), List.of()),
+                                Dataflow.NEVER,
+                                Dataflow.NEVER)
+                        .withProjectorSpan(target.projectorSpan()));
     }
 
     void updateTargetLayouts() {
@@ -112,10 +120,12 @@ public final class DataflowPlacer {
     /** Replaces the projectors of a hidden dataflow whose scan is large. Replicas emit identical streams, so the views continue. */
     void spreadLargeScan(Dataflow dataflow) {
         List<List<Integer>> layout = getLayout(Role.PROJECTOR);
-        if (!balancer.shouldSpreadScan(dataflow) || layout.size() != dataflow.projectorNodeIds().size()) {
+        if (!balancer.shouldSpreadScan(dataflow)
+                || layout.size() != dataflow.projectorNodeIds().size()) {
             return;
         }
-        List<List<Integer>> liveLayout = PartitionPlanner.selectLiveNodes(uncommitted.metadata().current(), Role.PROJECTOR, layout);
+        List<List<Integer>> liveLayout =
+                PartitionPlanner.selectLiveNodes(uncommitted.metadata().current(), Role.PROJECTOR, layout);
         if (liveLayout.stream().noneMatch(List::isEmpty)) {
             Dataflow spread = balancer.spreadDataflow(dataflow, "its initial scan is large");
             uncommitted.metadata().putDataflow(spread.withPlacement(liveLayout, spread.viewNodeIds()));
@@ -124,17 +134,20 @@ public final class DataflowPlacer {
 
     /** Takes one step toward the target layout with an active dataflow, and returns whether further ones are needed. */
     boolean moveDataflow(Dataflow dataflow) {
-        List<List<Integer>> projectors = listTargetProjectors(dataflow, getLayout(Role.PROJECTOR).size());
+        List<List<Integer>> projectors =
+                listTargetProjectors(dataflow, getLayout(Role.PROJECTOR).size());
         Dataflow moved = dataflow.withPlacement(
                 planStep(dataflow, Role.PROJECTOR, projectors),
                 pins.addPinnedReplicas(dataflow, planStep(dataflow, Role.VIEW, getLayout(Role.VIEW))));
         uncommitted.metadata().putDataflow(moved);
-        return !moved.projectorNodeIds().equals(projectors) || !moved.viewNodeIds().equals(getLayout(Role.VIEW));
+        return !moved.projectorNodeIds().equals(projectors)
+                || !moved.viewNodeIds().equals(getLayout(Role.VIEW));
     }
 
     /** Like {@link #moveDataflow}. A feed is never rebuilt, so it may have another number of partitions than the layout. */
     void moveChangeFeed(Dataflow feed) {
-        List<List<Integer>> targets = listTargetProjectors(feed, feed.projectorNodeIds().size());
+        List<List<Integer>> targets =
+                listTargetProjectors(feed, feed.projectorNodeIds().size());
         uncommitted
                 .metadata()
                 .putDataflow(feed.withPlacement(planStep(feed, Role.PROJECTOR, targets), feed.viewNodeIds()));
@@ -215,8 +228,8 @@ public final class DataflowPlacer {
             List<Integer> target = layout.get(partition);
             // The projectors of an overloaded dataflow cannot catch up before their old replicas have left.
             long currentLagCuts = role == Role.PROJECTOR ? health.findLeastLagCuts(dataflow, partition) : 0;
-            DataflowHealth.Partition state =
-                    health.assessReplicas(dataflow.id(), role, partition, target, DataflowHealth.TOLERATED_LAG_CUTS + currentLagCuts);
+            DataflowHealth.Partition state = health.assessReplicas(
+                    dataflow.id(), role, partition, target, DataflowHealth.TOLERATED_LAG_CUTS + currentLagCuts);
             Set<Integer> nodeIds = new TreeSet<>(target);
             if (!state.isCaughtUp() || !state.failures().isEmpty()) {
                 nodeIds.addAll(current.get(partition));

@@ -1,7 +1,5 @@
 package io.lockstep.controller.leader.dataflow;
 
-import java.util.stream.IntStream;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
@@ -24,6 +22,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,9 +72,11 @@ final class ProjectorBalancer {
             return ProjectorSpan.createFull(definition);
         }
         int[] weights = new int[Math.max(1, getSetCount() / 2)];
-        for (Dataflow other : weights.length == 1 ? List.<Dataflow>of() : metadata.dataflows().values()) {
+        for (Dataflow other :
+                weights.length == 1 ? List.<Dataflow>of() : metadata.dataflows().values()) {
             boolean isReplaced = other.indexId() == definition.indexId() || other.indexId() == definition.relationId();
-            if (other.state() != Dataflow.State.RETIRED && (!isReplaced || other.definition().isChangeFeed())) {
+            if (other.state() != Dataflow.State.RETIRED
+                    && (!isReplaced || other.definition().isChangeFeed())) {
                 weights[other.projectorSpan().homeSet() % weights.length] += estimateWeight(other.definition());
             }
         }
@@ -151,8 +152,13 @@ final class ProjectorBalancer {
                 .max(byLoad)
                 .ifPresent(dataflow -> {
                     overloadCounts.merge(dataflow.id(), 1, Integer::sum);
-                    String cause = "it uses projectors that are busy for %.0f%% of the time".formatted(100 * setLoads[set]);
-                    moveLoads(setLoads, dataflow, spreadDataflow(dataflow, cause), requireNonNull(loads.get(dataflow.id())));
+                    String cause =
+                            "it uses projectors that are busy for %.0f%% of the time".formatted(100 * setLoads[set]);
+                    moveLoads(
+                            setLoads,
+                            dataflow,
+                            spreadDataflow(dataflow, cause),
+                            requireNonNull(loads.get(dataflow.id())));
                 });
     }
 
@@ -164,7 +170,8 @@ final class ProjectorBalancer {
         // Until the start cut has expired, a new replica repeats the build instead of copying its result.
         if (isDue && loads != null && mayContract && hasExpiredStartCut(dataflow)) {
             contractionTimer.reset(dataflow.id());
-            String cause = "it needs %.0f%% of one node's projectors".formatted(100 * Arrays.stream(loads).sum());
+            String cause = "it needs %.0f%% of one node's projectors"
+                    .formatted(100 * Arrays.stream(loads).sum());
             moveLoads(setLoads, dataflow, resizeSpan(dataflow, setCount, cause), loads);
         }
     }
@@ -217,7 +224,10 @@ final class ProjectorBalancer {
     }
 
     private static int estimateWeight(DataflowDefinition definition) {
-        return 1 + (definition.layout() == null ? 0 : definition.layout().lookups().size());
+        return 1
+                + (definition.layout() == null
+                        ? 0
+                        : definition.layout().lookups().size());
     }
 
     private int computeMinSetCount(int viewReplicaCount) {
@@ -229,7 +239,8 @@ final class ProjectorBalancer {
     private boolean canSpread(Dataflow dataflow) {
         return isAutomatic()
                 && dataflow.state() != Dataflow.State.RETIRED
-                && getCurrentSetCount(dataflow) < Math.min(getSetCount(), dataflow.projectorNodeIds().size());
+                && getCurrentSetCount(dataflow)
+                        < Math.min(getSetCount(), dataflow.projectorNodeIds().size());
     }
 
     private boolean hasExpiredStartCut(Dataflow dataflow) {
