@@ -12,12 +12,14 @@ import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.plan.AccessPath;
 import io.lockstep.sql.plan.BoundStatement;
 import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.LockingQuery;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.PlanPrinter;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.ScanQuery;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** EXPLAIN: the plan, and for each scan where its rows come from and how consistent they are. */
 public final class Explainer {
@@ -36,12 +38,20 @@ public final class Explainer {
             case Command.Write write -> explainer.explainWrite(write);
             default -> throw SqlException.unsupported("EXPLAIN " + statement.tag());
         };
-        return lines.stream().map(line -> new Object[] {line}).toList();
+        return Stream.concat(lines.stream(), statement.lockingQueries().stream().flatMap(explainer::explainLocking))
+                .map(line -> new Object[] {line})
+                .toList();
     }
 
     private List<String> explainQuery(Plan plan) {
         boolean isKeyedRead = new PreparedQuery(catalog, plan).isKeyedRead(session);
         return PlanPrinter.print(plan, query -> describeScan(query, isKeyedRead));
+    }
+
+    private Stream<String> explainLocking(LockingQuery query) {
+        return Stream.concat(
+                Stream.of("Lock the candidates of \"" + query.resultName() + "\", and read them again"),
+                explainQuery(query.candidates()).stream().map(line -> "  " + line));
     }
 
     private List<String> explainWrite(Command.Write write) {

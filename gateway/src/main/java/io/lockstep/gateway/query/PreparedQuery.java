@@ -33,6 +33,7 @@ import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +129,11 @@ public final class PreparedQuery {
         }
         StatementContext context = new StatementContext(session, parameters);
         if (!hasSideEffects) {
-            return openSource(context);
+            return context.listLockedResults().isEmpty()
+                    ? openSource(context)
+                    : openSource(context)
+                            .thenApply(source -> RowSources.holdRows(
+                                    session, Iterables.concat(context.listLockedResults()), source));
         }
         List<Object[]> rows = new ArrayList<>();
         return context.runRestartable(() -> openSource(context)
@@ -244,14 +249,20 @@ public final class PreparedQuery {
             return LoopFuture.DONE;
         }
         // The later statements of a transaction that holds this cut may read other keys.
-        boolean coversAllKeys = session.transaction().isolation().holdsOneCut();
+        return readPositions(
+                session,
+                keys.tableIdsByKey().keySet(),
+                session.transaction().isolation().holdsOneCut());
+    }
+
+    /** Adds the latest positions of the shards of {@code shardKeys} to the token. Unless {@code coversAllKeys}, they may omit writes under other keys. */
+    static LoopFuture<Void> readPositions(Session session, Collection<ByteKey> shardKeys, boolean coversAllKeys) {
         return SessionWork.compute(
                         session,
-                        () -> Multimaps.index(
-                                Iterables.transform(keys.tableIdsByKey().keySet(), ByteKey::bytes), key -> {
-                                    ValueCosts.chargeValue(key, 1);
-                                    return session.lane().shards().shardOf(key);
-                                }))
+                        () -> Multimaps.index(Iterables.transform(shardKeys, ByteKey::bytes), key -> {
+                            ValueCosts.chargeValue(key, 1);
+                            return session.lane().shards().shardOf(key);
+                        }))
                 .thenCompose(keysByShardId -> LoopFuture.allOf(keysByShardId.keySet().stream()
                         .map(shardId -> session.token()
                                 .readPosition(shardId, coversAllKeys ? null : keysByShardId.get(shardId)))

@@ -1,5 +1,6 @@
 package io.lockstep.gateway.query;
 
+import com.google.common.collect.Streams;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.pgwire.SessionMemory;
@@ -56,8 +57,19 @@ public final class RowSources {
 
     /** Returns a source of the result of {@link #collectRows}, which counts as the session's memory until it is closed. */
     public static RowSource holdRows(Session session, List<Object[]> rows) {
-        long byteCount = rows.stream().mapToLong(RowSources::estimateRowBytes).sum();
-        return holdMemory(session, byteCount, MATERIALIZED_RESULT, () -> RowSource.of(rows));
+        return holdRows(session, rows, RowSource.of(rows));
+    }
+
+    /** Counts {@code rows} as the session's memory until {@code source} is closed. Closes it if the memory is refused. */
+    static RowSource holdRows(Session session, Iterable<Object[]> rows, RowSource source) {
+        long byteCount =
+                Streams.stream(rows).mapToLong(RowSources::estimateRowBytes).sum();
+        try {
+            return holdMemory(session, byteCount, MATERIALIZED_RESULT, () -> source);
+        } catch (SqlException e) {
+            source.close();
+            throw e;
+        }
     }
 
     /** Opens a source that counts as {@code byteCount} of the session's memory until it is closed, or throws 53200. */

@@ -17,6 +17,7 @@ import io.lockstep.storage.KeyCodec;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ public final class StatementContext implements EvaluationContext {
 
     private final Session session;
     private final Object[] parameters;
+    private final Map<String, List<Object[]>> lockedResults;
     private @Nullable List<Call> calls;
     private int callCount;
 
@@ -64,6 +66,12 @@ public final class StatementContext implements EvaluationContext {
     public StatementContext(Session session, Object[] parameters) {
         this.session = session;
         this.parameters = parameters;
+        this.lockedResults = session.transaction().getLockedResults();
+    }
+
+    /** Returns the rows of the statement's queries with FOR UPDATE. */
+    Collection<List<Object[]>> listLockedResults() {
+        return lockedResults.values();
     }
 
     public Session session() {
@@ -141,6 +149,10 @@ public final class StatementContext implements EvaluationContext {
 
     /** Every scan and attempt gets the same rows, since a call such as {@code pg_terminate_backend} changes them. */
     LoopFuture<List<Object[]>> fetchSystemRows(String name) {
+        List<Object[]> lockedRows = lockedResults.get(name);
+        if (lockedRows != null) {
+            return LoopFuture.completedFuture(lockedRows);
+        }
         systemRowsByName = Objects.requireNonNullElseGet(systemRowsByName, HashMap::new);
         return systemRowsByName.computeIfAbsent(name, _ -> SystemViews.fetchRows(session, name));
     }

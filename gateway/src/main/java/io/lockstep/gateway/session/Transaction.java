@@ -19,6 +19,8 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.plan.SessionCommand.TransactionModes;
 import io.lockstep.storage.ByteKey;
 import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -39,6 +41,7 @@ public final class Transaction implements TransactionContext {
 
     private Consumer<Boolean> finishListener = _ -> {};
     private boolean isContinuedByQuery;
+    private Map<String, List<Object[]>> lockedResults = Map.of();
 
     Transaction(Session session) {
         this.session = session;
@@ -58,6 +61,15 @@ public final class Transaction implements TransactionContext {
     /** Records whether the query string has statements after the current one. */
     public void setContinuedByQuery(boolean isContinued) {
         isContinuedByQuery = isContinued;
+    }
+
+    /** Returns the rows of the running statement's queries with FOR UPDATE, by result name. */
+    public Map<String, List<Object[]>> getLockedResults() {
+        return lockedResults;
+    }
+
+    public void setLockedResults(Map<String, List<Object[]>> results) {
+        lockedResults = results;
     }
 
     /** Returns whether this transaction may have statements after the current one, even outside a block. */

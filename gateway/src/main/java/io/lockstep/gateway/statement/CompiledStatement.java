@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.lockstep.gateway.query.PageRead;
+import io.lockstep.gateway.query.PreparedLockingQuery;
 import io.lockstep.gateway.query.PreparedQuery;
 import io.lockstep.gateway.query.SystemViews;
 import io.lockstep.gateway.session.Session;
@@ -23,6 +24,7 @@ import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.plan.BoundStatement;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.CopyOptions;
+import io.lockstep.sql.plan.LockingQuery;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
@@ -32,17 +34,17 @@ import io.lockstep.sql.type.SqlType;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A bound statement with the executable forms of its plans, which are created on first use. */
 final class CompiledStatement {
     /** The statement of an empty query string, and the only one without a tag. */
-    static final BoundStatement EMPTY_STATEMENT =
-            new BoundStatement(new Command.Query(Plans.SINGLE_ROW, null), "", List.of(), null, true, List.of());
+    static final BoundStatement EMPTY_STATEMENT = new BoundStatement(
+            new Command.Query(Plans.SINGLE_ROW, null), "", List.of(), null, true, List.of(), List.of());
 
     private final Catalog catalog;
     private final BindingSettings settings;
@@ -51,6 +53,8 @@ final class CompiledStatement {
     private final Privilege requiredPrivilege;
     private final @Nullable PreparedQuery query;
     private final @Nullable PageRead pageRead;
+
+    private final List<PreparedLockingQuery> lockingQueries;
     private @Nullable PreparedWrite write;
 
     private @Nullable FormatCodes describedFormats;
@@ -64,9 +68,13 @@ final class CompiledStatement {
 
         this.settings = settings;
         this.bound = bound;
+
         this.catalog = selectUsedRelations(completeCatalog);
+        this.lockingQueries = bound.lockingQueries().stream()
+                .map(definition -> new PreparedLockingQuery(catalog, definition))
+                .toList();
         this.rebinder = rebinder;
-        this.requiredPrivilege = getRequiredPrivilege(bound.command());
+        this.requiredPrivilege = lockingQueries.isEmpty() ? getRequiredPrivilege(bound.command()) : Privilege.WRITE;
         Command.Query queryCommand = findQuery(bound.command());
         this.query = queryCommand == null
                 ? null
@@ -118,6 +126,11 @@ final class CompiledStatement {
         return pageRead;
     }
 
+    /** Returns the queries with FOR UPDATE that must run first, in their order. */
+    List<PreparedLockingQuery> getLockingQueries() {
+        return lockingQueries;
+    }
+
     PreparedQuery getQuery() {
         return requireNonNull(query, bound.tag());
     }
@@ -165,7 +178,7 @@ final class CompiledStatement {
 
     /** Returns whether the statement reads or writes a table or view. */
     boolean accessesRows() {
-        return findWrite(command()) != null || (query != null && query.readsStoredRows());
+        return findWrite(command()) != null || !lockingQueries.isEmpty() || (query != null && query.readsStoredRows());
     }
 
     /** Returns whether the statement is a query of stored rows that locks and changes nothing. */
@@ -179,6 +192,7 @@ final class CompiledStatement {
         return select == null
                 ? command() instanceof Command.Subscribe || command() instanceof Command.Export
                 : select.lock() == null
+                        && lockingQueries.isEmpty()
                         && getQuery().readsStoredRows()
                         && !getQuery().hasSideEffects();
     }
@@ -257,14 +271,22 @@ final class CompiledStatement {
 
     /** Returns plans that scan everything that the statement reads and writes. */
     private List<Plan> listAccessPlans(Catalog schema) {
+        Plan reads = bound.lockingQueries().isEmpty()
+                ? combineReads()
+                : new Plan.UnionAll(Stream.concat(
+                                Stream.of(combineReads()),
+                                bound.lockingQueries().stream().map(LockingQuery::combinePlans))
+                        .toList());
+        WritePlan writePlan = findWritePlan();
+        return writePlan == null
+                ? List.of(reads)
+                : List.of(Plans.scanTable(schema.getTable(writePlan.tableId())), reads);
+    }
+
+    /** Returns the plan of a query, or one that contains the source and the subqueries of a write. */
+    private Plan combineReads() {
         Command.Write change = findWrite(command());
-        return change == null
-                ? List.of(requireNonNull(findQuery(command())).plan())
-                : List.of(
-                        Plans.scanTable(schema.getTable(change.plan().tableId())),
-                        new Plan.Project(
-                                Objects.requireNonNullElse(change.source(), Plans.SINGLE_ROW),
-                                change.computedParameters()));
+        return change == null ? requireNonNull(findQuery(command())).plan() : change.combineReads();
     }
 
     private boolean scansSameRelationsIn(Catalog other, Plan plan) {

@@ -32,8 +32,10 @@ import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.ValueCosts;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -272,8 +274,22 @@ public final class StatementExecutor {
         boolean followsDdl = session.schema().isActive();
         LoopFuture<Void> outcome = retries != null && retries.canReuseFreshness(statement)
                 ? session.token().runReusingFreshness(() -> dispatchCommand(statement, portal, rowLimit))
-                : dispatchCommand(statement, portal, rowLimit);
+                : statement.getLockingQueries().isEmpty()
+                        ? dispatchCommand(statement, portal, rowLimit)
+                        : lockRowsAndDispatch(statement, portal, rowLimit);
         return retryIfStale(outcome, progress, followsDdl, statement, portal, rowLimit);
+    }
+
+    private LoopFuture<Void> lockRowsAndDispatch(CompiledStatement statement, Portal portal, long rowLimit) {
+        Map<String, List<Object[]>> results = new HashMap<>();
+        transaction.setLockedResults(results);
+        return Futures.forEach(
+                        statement.getLockingQueries(),
+                        query -> query.execute(session, portal.parameters().decode())
+                                .thenAccept(
+                                        rows -> results.put(query.definition().resultName(), rows)))
+                .thenCompose(_ -> dispatchCommand(statement, portal, rowLimit))
+                .whenComplete((_, _) -> transaction.setLockedResults(Map.of()));
     }
 
     /** Starts the statement again if its plan is stale or its cut expires while the session is still at {@code progress}. */

@@ -1,9 +1,11 @@
 package io.lockstep.gateway.transaction;
 
+import com.google.common.collect.ImmutableSet;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.WritePacer;
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.ShardClient;
+import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.runtime.async.LoopFuture;
@@ -29,6 +31,7 @@ import java.util.stream.Stream;
 public final class RowParticipant implements Participant {
     private static final int FULL_CALL_COUNT = 1024;
     private static final long FULL_BYTES = 1 << 20;
+    private static final int MIN_LOCK_TIMEOUT_MILLIS = 1;
 
     /** After more additions, an idle session must not keep the collections that they have grown. */
     private static final int MAX_REUSABLE_ADDITION_COUNT = 32;
@@ -187,6 +190,38 @@ public final class RowParticipant implements Participant {
     public LoopFuture<Void> flushChildren(int[] parentTableIds) {
         List<StatementOptions.OpenPart> parentParts = listParentParts(parentTableIds);
         return flush(options -> options.withParentParts(parentParts));
+    }
+
+    /** Makes the next new shard key value start a part of its own, so that it can be refused alone. */
+    public void sealParts() {
+        parts.sealGroups();
+    }
+
+    /** Like {@link #flush()} for queued queries, but drops those whose lock another transaction holds, and returns their shard key values. */
+    public LoopFuture<Set<ByteKey>> flushWithoutWaiting() {
+        List<TransactionPart> targets =
+                startRequests().stream().filter(TransactionPart::needsRequest).toList();
+        return round.start(
+                        targets,
+                        false,
+                        RequestRound.MAX_CONCURRENT_REQUESTS,
+                        options -> options.withLockTimeout(MIN_LOCK_TIMEOUT_MILLIS))
+                .handleCompose((_, failure) -> {
+                    Set<TransactionPart> refused =
+                            targets.stream().filter(part -> part.error != null).collect(ImmutableSet.toImmutableSet());
+                    if (failure != null
+                            && (!Futures.isError(failure, ShardResult.LOCK_TIMEOUT)
+                                    || !refused.stream()
+                                            .allMatch(part -> ShardResult.LOCK_TIMEOUT.equals(part.error)))) {
+                        return LoopFuture.failedFuture(failure);
+                    }
+                    refused.forEach(part -> part.rollBackTo(part.shardTransaction.statementCount()));
+                    parts.rollBackIf(part -> refused.contains(part) && !part.isLocked);
+                    round.clearFailure();
+                    return LoopFuture.completedFuture(refused.stream()
+                            .flatMap(part -> part.shardKeys.stream())
+                            .collect(ImmutableSet.toImmutableSet()));
+                });
     }
 
     public List<StatementOptions.OpenPart> listParentParts(int[] parentTableIds) {

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What all binders of one statement share. */
 final class Analysis {
@@ -43,9 +44,11 @@ final class Analysis {
     private final ExpressionFactory factory;
     private final List<SqlType> parameterTypes;
     private final NestingLimit nesting = new NestingLimit();
-    private final Set<String> relationAliases = new HashSet<>();
+
     private final Set<String> outerJoinedAliases = new HashSet<>();
     private final List<FromItem.Named> relationReferences = new ArrayList<>();
+    private final IdentityHashMap<Plan, FromItemName> fromItemNames = new IdentityHashMap<>();
+    private final List<LockingPlanner> lockingPlanners = new ArrayList<>();
     private final BitSet inferredParameters = new BitSet();
     private final Map<List<Object>, Integer> repeatableSubqueryIds = new HashMap<>();
     private final IdentityHashMap<QuerySyntax.NamedQuery, CommonTable> repeatedQueries = new IdentityHashMap<>();
@@ -54,6 +57,9 @@ final class Analysis {
     private int subqueryCount;
     private int nodeCount;
     private boolean treatsParametersAsLiterals = true;
+
+    /** {@code isCommonTable} is whether the FROM item refers to a WITH query. */
+    record FromItemName(@Nullable String alias, boolean isCommonTable) {}
 
     Analysis(
             Catalog catalog,
@@ -83,12 +89,7 @@ final class Analysis {
         return factory;
     }
 
-    /** Returns the mutable set of the names of all FROM items bound so far. */
-    Set<String> getRelationAliases() {
-        return relationAliases;
-    }
-
-    /** Returns the mutable set of those names whose rows an outer join may replace by nulls. */
+    /** Returns the mutable set of the names of the FROM items whose rows an outer join may replace by nulls. */
     Set<String> getOuterJoinedAliases() {
         return outerJoinedAliases;
     }
@@ -101,6 +102,16 @@ final class Analysis {
     /** Returns the mutable map of the WITH queries that have turned out to run more than once, to their references. */
     IdentityHashMap<QuerySyntax.NamedQuery, CommonTable> getRepeatedQueries() {
         return repeatedQueries;
+    }
+
+    /** Returns the mutable map from the plan of each FROM item bound so far to its name. */
+    IdentityHashMap<Plan, FromItemName> getFromItemNames() {
+        return fromItemNames;
+    }
+
+    /** Returns the mutable list of the queries with FOR UPDATE bound so far. Each follows those that it contains. */
+    List<LockingPlanner> getLockingPlanners() {
+        return lockingPlanners;
     }
 
     /** Records that the statement defines a view, whose optimizer breaks all ties. */

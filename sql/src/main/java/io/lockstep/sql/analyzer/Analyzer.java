@@ -1,7 +1,6 @@
 package io.lockstep.sql.analyzer;
 
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Grant;
 import io.lockstep.sql.expression.Expression;
@@ -11,13 +10,10 @@ import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.parser.SqlParser;
 import io.lockstep.sql.plan.BoundStatement;
 import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.LockingQuery;
 import io.lockstep.sql.plan.Optimizer;
-import io.lockstep.sql.plan.Plan;
-import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
-import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.sql.plan.SessionCommand;
-import io.lockstep.sql.plan.ShardKeyFilter;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.syntax.QuerySyntax;
 import io.lockstep.sql.syntax.RelationName;
@@ -27,6 +23,7 @@ import io.lockstep.sql.type.TypeKind;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Binds parsed statements under one catalog version. */
 public final class Analyzer {
@@ -121,13 +118,34 @@ public final class Analyzer {
     private static BoundStatement bindStatement(Statement statement, Analysis analysis) {
         requireWriteGrants(statement, analysis.getRelations());
         BoundCommand bound = bind(statement, analysis);
+
         return new BoundStatement(
                 bound.command(),
                 statement.tag(),
                 analysis.getParameterTypes(),
                 bound.columns(),
                 analysis.treatsParametersAsLiterals(),
-                analysis.getRelations().listRequiredGrants());
+                analysis.getRelations().listRequiredGrants(),
+                planLockingQueries(bound.command(), analysis));
+    }
+
+    private static List<LockingQuery> planLockingQueries(Command command, Analysis analysis) {
+        if (analysis.getLockingPlanners().isEmpty()) {
+            return List.of();
+        }
+        int parameterCount = analysis.getParameterTypes().size();
+        List<LockingQuery> queries = analysis.getLockingPlanners().stream()
+                .map(planner -> planner.createQuery(parameterCount))
+                .toList();
+        return switch (command) {
+            case Command.Query query -> LockingQuery.selectReadQueries(queries, query.plan());
+            case Command.Write write -> LockingQuery.selectReadQueries(queries, write.combineReads());
+            case Command.CopyTo copy -> LockingQuery.selectReadQueries(queries, copy.plan());
+            case Command.DeclareCursor cursor -> cursor.query().lockingQueries();
+            case Command.Explain explain ->
+                explain.executes() ? explain.statement().lockingQueries() : List.of();
+            default -> throw SqlException.unsupported("FOR UPDATE in a definition");
+        };
     }
 
     private static void requireWriteGrants(Statement statement, RelationResolver relations) {
@@ -165,47 +183,37 @@ public final class Analyzer {
     }
 
     private static BoundCommand bindSelect(QuerySyntax syntax, Analysis analysis) {
-        BoundQuery query =
-                bindResult(syntax instanceof QuerySyntax.Locking locking ? locking.body() : syntax, analysis);
-        if (syntax instanceof QuerySyntax.Locking locking
-                && locking.relation() != null
-                && !analysis.getRelationAliases().contains(locking.relation())) {
-            throw new SqlException(
-                    SqlState.UNDEFINED_TABLE,
-                    "relation \"" + locking.relation() + "\" in FOR UPDATE clause not found in FROM clause");
+        if (!(syntax instanceof QuerySyntax.Locking locking)) {
+            return createQuery(bindResult(syntax, analysis), null);
         }
-        WritePlan.Lock lock = syntax instanceof QuerySyntax.Locking ? createLock(query.plan()) : null;
-        if (lock != null) {
-            analysis.getRelations().requireGrant(lock.tableId(), Grant.Operation.UPDATE);
+        BoundQuery body = new QueryBinder(analysis, Scope.EMPTY).bind(locking.body());
+        BoundQuery lockedRows = LockingPlanner.bind(analysis, locking, body);
+        // One request can take the lock on one value and read its rows.
+        BoundQuery result = prepareResult(body, analysis);
+        WritePlan.Lock lock = locking.waitPolicy() == LockingQuery.WaitPolicy.WAIT
+                ? LockingPlanner.findNamedLock(result.plan())
+                : null;
+        if (lock == null) {
+            return createQuery(prepareResult(lockedRows, analysis), null);
         }
+        analysis.getRelations().requireGrant(lock.tableId(), Grant.Operation.UPDATE);
+        return createQuery(result, lock);
+    }
+
+    private static BoundCommand createQuery(BoundQuery query, WritePlan.@Nullable Lock lock) {
         return new BoundCommand(new Command.Query(query.plan(), lock), query.columns());
     }
 
-    /** Binds a query whose rows go to the client. Object identifiers become names, which only the catalog knows. */
     private static BoundQuery bindResult(QuerySyntax syntax, Analysis analysis) {
-        BoundQuery query = new QueryBinder(analysis, Scope.EMPTY)
-                .bind(syntax)
-                .mapOutputs((output, _) ->
-                        output.type().isObjectIdentifier() && !output.type().is(TypeKind.OID)
-                                ? analysis.getFactory().coerce(output, SqlType.TEXT, CastContext.EXPLICIT)
-                                : output);
-        return new BoundQuery(Optimizer.optimizeQuery(query.plan()), query.columns());
+        return prepareResult(new QueryBinder(analysis, Scope.EMPTY).bind(syntax), analysis);
     }
 
-    private static WritePlan.Lock createLock(Plan plan) {
-        ScanQuery query = ScanQuery.match(plan);
-        if (query == null
-                && (plan instanceof Plan.Project || plan instanceof Plan.Limit || plan instanceof Plan.Sort)) {
-            return createLock(Plans.getInputs(plan).getFirst());
-        }
-        if (query != null && query.scan() instanceof Plan.TableScan scan) {
-            Expression shardKey =
-                    ShardKeyFilter.split(scan.table(), query.filter()).value();
-            if (shardKey != null && Expressions.isDeterministic(shardKey)) {
-                return new WritePlan.Lock(scan.table().id(), shardKey);
-            }
-        }
-        throw SqlException.unsupported("FOR UPDATE on anything but one shard key value of one table")
-                .withHint("Compare the first column of the primary key with a value.");
+    /** Optimizes a query whose rows go to the client. Object identifiers become names, which only the catalog knows. */
+    private static BoundQuery prepareResult(BoundQuery bound, Analysis analysis) {
+        BoundQuery query = bound.mapOutputs((output, _) ->
+                output.type().isObjectIdentifier() && !output.type().is(TypeKind.OID)
+                        ? analysis.getFactory().coerce(output, SqlType.TEXT, CastContext.EXPLICIT)
+                        : output);
+        return new BoundQuery(Optimizer.optimizeQuery(query.plan()), query.columns());
     }
 }

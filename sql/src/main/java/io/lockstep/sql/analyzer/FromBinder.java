@@ -73,12 +73,17 @@ final class FromBinder {
                         if (commonTable == null) {
                             analysis.getRelationReferences().add(named);
                         }
-                        yield createSource(
+                        Source source = createSource(
                                 commonTable != null
                                         ? commonTable.addReference(analysis, scope)
                                         : analysis.getRelations().scanRelation(named.name()),
                                 named.alias(),
                                 named.name().name());
+                        analysis.getFromItemNames()
+                                .computeIfPresent(
+                                        source.plan(),
+                                        (_, name) -> new Analysis.FromItemName(name.alias(), commonTable != null));
+                        yield source;
                     }
                     case FromItem.Derived derived when derived.isLateral() -> bindLateral(NO_SOURCE, derived, null);
                     case FromItem.Derived derived ->
@@ -108,7 +113,8 @@ final class FromBinder {
             throw new SqlException(
                     SqlState.DUPLICATE_ALIAS, "table name \"" + qualifier + "\" specified more than once");
         }
-        analysis.getRelationAliases().addAll(qualifiers);
+
+        analysis.getFromItemNames().put(query.plan(), new Analysis.FromItemName(qualifier, false));
         List<Scope.Field> fields = Scope.createFields(
                 qualifier,
                 query.withColumnNames(alias == null ? List.of() : alias.columnNames())

@@ -65,7 +65,7 @@ final class InsertBinder {
 
     /** Makes {@code write} lock the shard key value in {@code row} first if it reads tables. */
     private Command.Write addLockKey(Command.Write write, List<Expression> row, int parameterCount) {
-        if (LockKeyPlanner.countTableScans(LockKeyPlanner.combineReads(write)) == 0) {
+        if (LockKeyPlanner.countTableScans(write.combineReads()) == 0) {
             return write;
         }
         Plan rows = Plans.SINGLE_ROW;

@@ -55,13 +55,8 @@ final class LockKeyPlanner {
         if (Expressions.callsVolatileFunction(keys, repeatableFunctions)) {
             return null;
         }
-        boolean hasSideEffects = Plans.containsExpression(combineReads(write), Expressions::isSideEffectCall);
+        boolean hasSideEffects = Plans.containsExpression(write.combineReads(), Expressions::isSideEffectCall);
         return new LockKeys(hasSideEffects ? Optimizer.optimizeQuery(keys) : null, false);
-    }
-
-    /** Returns a plan that contains the source and the computed parameters of {@code write}. */
-    static Plan combineReads(Command.Write write) {
-        return new Plan.Project(write.source() == null ? Plans.SINGLE_ROW : write.source(), write.computedParameters());
     }
 
     static long countTableScans(Plan plan) {

@@ -199,7 +199,7 @@ final class ModificationBinder {
         // Otherwise a value has only one row, on which the shard repeats all that the source has read.
         return recheck.hasGuardedColumns()
                         || table.primaryKey().size() > 1
-                        || LockKeyPlanner.countTableScans(LockKeyPlanner.combineReads(write)) > 1
+                        || LockKeyPlanner.countTableScans(write.combineReads()) > 1
                 ? addLockKeys(
                         write, filter, matches, Plans.getColumnReferences(input).get(table.getShardKeyColumn()))
                 : write.withLockKeys(LockKeyPlanner.planNamedKeys(filter));

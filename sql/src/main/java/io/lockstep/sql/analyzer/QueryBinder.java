@@ -77,7 +77,8 @@ final class QueryBinder {
                         bodyScope -> new QueryBinder(analysis, bodyScope).bind(with.body(), unknownTypes));
             case QuerySyntax.ValuesList values -> bindValues(values.rows());
             case QuerySyntax.SetOperation operation -> bindSetOperation(operation);
-            case QuerySyntax.Locking _ -> throw SqlException.unsupported("FOR UPDATE in a nested query");
+            case QuerySyntax.Locking locking ->
+                LockingPlanner.bind(analysis, locking, bind(locking.body(), unknownTypes));
         });
     }
 

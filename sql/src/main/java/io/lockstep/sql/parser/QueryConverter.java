@@ -2,6 +2,7 @@ package io.lockstep.sql.parser;
 
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.plan.LockingQuery.WaitPolicy;
 import io.lockstep.sql.syntax.FromItem;
 import io.lockstep.sql.syntax.QuerySyntax;
 import io.lockstep.sql.syntax.RelationName;
@@ -204,9 +205,13 @@ final class QueryConverter {
         tokens.require(tokens.acceptAny("update", "share")
                 || tokens.accept("no", "key", "update")
                 || tokens.accept("key", "share"));
-        String relation = tokens.accept("of") ? tokens.readName() : null;
-        tokens.rejectUnsupported("nowait");
-        tokens.rejectUnsupported("skip", "locked");
-        return new QuerySyntax.Locking(body, relation);
+        List<String> aliases = tokens.accept("of") ? tokens.readList(TokenCursor::readName) : List.of();
+        WaitPolicy waitPolicy = tokens.accept("nowait")
+                ? WaitPolicy.NOWAIT
+                : tokens.accept("skip", "locked") ? WaitPolicy.SKIP_LOCKED : WaitPolicy.WAIT;
+        if (tokens.isAt("for")) {
+            throw tokens.createUnsupportedError("more than one locking clause");
+        }
+        return new QuerySyntax.Locking(body, aliases, waitPolicy);
     }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns the result columns; null if the statement returns no rows or the session decides (SHOW, FETCH, EXECUTE)
  * @param treatsParametersAsLiterals whether it is equivalent to the statement that has a literal for each parameter
  * @param requiredGrants what the user must be allowed to do with the relations that the statement names
+ * @param lockingQueries the queries with FOR UPDATE whose results the command reads. Each follows those that it reads
  */
 public record BoundStatement(
         Command command,
@@ -19,4 +20,5 @@ public record BoundStatement(
         List<SqlType> parameterTypes,
         @Nullable List<ResultColumn> columns,
         boolean treatsParametersAsLiterals,
-        List<Grant> requiredGrants) {}
+        List<Grant> requiredGrants,
+        List<LockingQuery> lockingQueries) {}

@@ -53,6 +53,11 @@ public sealed interface Command
             this(plan, source, computedParameters, keyChangeCheck, null);
         }
 
+        /** Returns a plan that contains the source and the computed parameters. */
+        public Plan combineReads() {
+            return new Plan.Project(source == null ? Plans.SINGLE_ROW : source, computedParameters);
+        }
+
         public Write withLockKeys(@Nullable LockKeys keys) {
             return new Write(plan, source, computedParameters, keyChangeCheck, keys);
         }

@@ -1,5 +1,6 @@
 package io.lockstep.sql.syntax;
 
+import io.lockstep.sql.plan.LockingQuery.WaitPolicy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +36,8 @@ public sealed interface QuerySyntax {
             @Nullable Term count,
             @Nullable Term offset) implements QuerySyntax {}
 
-    /** FOR UPDATE or one of its weaker forms, with the name after OF. */
-    record Locking(QuerySyntax body, @Nullable String relation) implements QuerySyntax {}
+    /** FOR UPDATE or one of its weaker forms, with the names after OF. */
+    record Locking(QuerySyntax body, List<String> aliases, WaitPolicy waitPolicy) implements QuerySyntax {}
 
     /** A common table expression. If {@code mayRecurse}, its definition can refer to it. */
     record NamedQuery(TableAlias alias, boolean mayRecurse, Materialization materialization, QuerySyntax definition) {}

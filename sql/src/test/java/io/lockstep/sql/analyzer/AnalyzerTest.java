@@ -43,8 +43,8 @@ final class AnalyzerTest {
             SELECT id FROM p GROUP BY ROLLUP (id) | ROLLUP
             SELECT id FROM p ORDER BY id FETCH FIRST 1 ROW WITH TIES | WITH TIES
             SELECT id FROM p EXCEPT ALL SELECT 1 | EXCEPT ALL
-            SELECT id FROM p WHERE id = 1 FOR UPDATE SKIP LOCKED | SKIP LOCKED
-            SELECT id FROM p FOR UPDATE | FOR UPDATE
+            SELECT (SELECT id FROM p WHERE id = x.id FOR UPDATE) FROM p x | FOR UPDATE
+            CREATE MATERIALIZED VIEW locking AS SELECT id FROM p FOR UPDATE | FOR UPDATE
             SELECT name COLLATE "de_DE" FROM p | de_DE
             SELECT name SIMILAR TO 'a' FROM p | SIMILAR TO
             SELECT interval '1' day | DAY
