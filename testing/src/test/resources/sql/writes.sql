@@ -84,3 +84,13 @@ CREATE TABLE child (k int PRIMARY KEY REFERENCES parent);
 INSERT INTO child VALUES (1);
 SELECT * FROM child WHERE k = 1;
 DROP TABLE grandparent, parent, child;
+
+-- WITH before UPDATE and DELETE, and locking subqueries
+CREATE TABLE job (id int PRIMARY KEY, state text);
+INSERT INTO job SELECT g, 'new' FROM generate_series(1, 9) g;
+WITH next AS (SELECT id FROM job WHERE state = 'new' ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED) UPDATE job SET state = 'running' FROM next WHERE job.id = next.id RETURNING job.id;
+WITH bounds AS (SELECT min(id) AS low, max(id) AS high FROM job) DELETE FROM job WHERE id IN ((SELECT low FROM bounds), (SELECT high FROM bounds)) RETURNING id;
+WITH job AS (SELECT 5 AS id) DELETE FROM job j USING job WHERE j.id = job.id RETURNING j.id;
+DELETE FROM job WHERE id = (SELECT id FROM job WHERE state = 'done' LIMIT 1 FOR UPDATE) RETURNING id;
+INSERT INTO job SELECT id + 10, 'copy' FROM job WHERE id < 4 FOR UPDATE RETURNING id;
+SELECT * FROM job;

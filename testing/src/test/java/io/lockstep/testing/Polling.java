@@ -7,10 +7,10 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 
 /** Waits for what real processes do. */
-final class Polling {
+public final class Polling {
     private Polling() {}
 
-    static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
         Stopwatch stopwatch = Stopwatch.createStarted();
         while (!condition.call()) {
             assertThat(stopwatch.elapsed()).as(description).isLessThan(Duration.ofMinutes(2));

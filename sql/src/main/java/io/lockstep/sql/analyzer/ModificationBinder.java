@@ -42,6 +42,7 @@ final class ModificationBinder {
 
     private ModificationBinder(
             Analysis analysis,
+            Scope commonTables,
             Statement.Target syntax,
             @Nullable FromItem from,
             @Nullable Term condition,
@@ -49,13 +50,13 @@ final class ModificationBinder {
         this.analysis = analysis;
         WriteTarget target = new WriteTarget(analysis, syntax);
         table = target.getTable();
-        FromBinder.Source source = new FromBinder(analysis, Scope.EMPTY)
+        FromBinder.Source source = new FromBinder(analysis, commonTables)
                 .joinTarget(
                         new FromBinder.Source(
                                 Plans.scanTable(table), target.createScope().fields()),
                         syntax.alias(),
                         from);
-        Scope scope = Scope.EMPTY.withFields(source.fields());
+        Scope scope = commonTables.withFields(source.fields());
         input = source.plan();
         where = new TermBinder(analysis, scope, "WHERE").bindCondition(condition);
         assignments = target.bindAssignments(setList, new TermBinder(analysis, scope, "UPDATE"));
@@ -63,13 +64,25 @@ final class ModificationBinder {
     }
 
     static BoundCommand bindUpdate(Analysis analysis, Statement.Update update) {
-        return new ModificationBinder(analysis, update.target(), update.from(), update.where(), update.assignments())
-                .bind();
+        return new QueryBinder(analysis, Scope.EMPTY)
+                .bindWithClause(
+                        update.commonTables(),
+                        scope -> new ModificationBinder(
+                                        analysis,
+                                        scope,
+                                        update.target(),
+                                        update.from(),
+                                        update.where(),
+                                        update.assignments())
+                                .bind());
     }
 
     static BoundCommand bindDelete(Analysis analysis, Statement.Delete delete) {
-        ModificationBinder binder =
-                new ModificationBinder(analysis, delete.target(), delete.using(), delete.where(), List.of());
+        ModificationBinder binder = new QueryBinder(analysis, Scope.EMPTY)
+                .bindWithClause(
+                        delete.commonTables(),
+                        scope -> new ModificationBinder(
+                                analysis, scope, delete.target(), delete.using(), delete.where(), List.of()));
         rejectIfReferencedAcrossShards(
                 analysis.getCatalog(), binder.table, "DELETE", "Mark the rows as deleted in a column");
         return binder.bind();

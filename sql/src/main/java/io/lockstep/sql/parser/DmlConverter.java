@@ -22,16 +22,19 @@ final class DmlConverter {
         return switch (node.getRule()) {
             case "insert" -> convertInsert(node);
             case "update" -> {
-                node.allowOnly("relationExprOptAlias setClauseList fromClause whereOrCurrentClause returningClause");
+                node.allowOnly(
+                        "withClause relationExprOptAlias setClauseList fromClause whereOrCurrentClause returningClause");
                 yield new Statement.Update(
+                        QueryConverter.convertWithClause(node),
                         convertTarget(node, "relationExprOptAlias"),
                         convertAssignments(node),
                         FromConverter.convertClause(node, "fromClause"),
                         convertWhere(node));
             }
             case "delete" -> {
-                node.allowOnly("relationExprOptAlias usingClause whereOrCurrentClause returningClause");
+                node.allowOnly("withClause relationExprOptAlias usingClause whereOrCurrentClause returningClause");
                 yield new Statement.Delete(
+                        QueryConverter.convertWithClause(node),
                         convertTarget(node, "relationExprOptAlias"),
                         FromConverter.convertClause(node, "usingClause"),
                         convertWhere(node));

@@ -51,10 +51,12 @@ public sealed interface Statement {
     }
 
     record Update(
+            List<QuerySyntax.NamedQuery> commonTables,
             Target target,
             List<Assignment> assignments,
             @Nullable FromItem from,
-            @Nullable Term where) implements Statement {
+            @Nullable Term where)
+            implements Statement {
         @Override
         public String tag() {
             return "UPDATE";
@@ -62,6 +64,7 @@ public sealed interface Statement {
     }
 
     record Delete(
+            List<QuerySyntax.NamedQuery> commonTables,
             Target target,
             @Nullable FromItem using,
             @Nullable Term where) implements Statement {

@@ -56,7 +56,6 @@ final class AnalyzerTest {
             SELECT 1 FROM o WHERE (cid, id) IN (SELECT 1, 2) | row value
             UPDATE o SET pid = 1 RETURNING (SELECT name FROM p WHERE p.id = pid) | subquery
             UPDATE o SET pid = (SELECT pid + max(id) FROM p) | assigned column
-            WITH w AS (SELECT 1) UPDATE o SET pid = 1 | WITH
             DELETE FROM p WHERE id = 1 | across shard keys
             TRUNCATE p CASCADE | across shard keys
             MERGE INTO p USING o ON true WHEN MATCHED THEN DELETE | MERGE
