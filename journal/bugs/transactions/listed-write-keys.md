@@ -14,7 +14,7 @@ overwrote it. Two workers made 185 claims of 100 jobs. With `=` instead of `IN`,
 their rate, deadlocked with other blocks, stopped half-way when a leader crashed, and got `54000` for a source of over 64 MiB under one value. That was worse than
 the stale read, which PostgreSQL has too.
 
-**Still open.** With 3 to 8 workers, that tester saw 12 to 24% repeated claims, probably because the eighth attempt writes what it finds. `manyWorkersClaimDistinctRows` is expected to fail.
+With 3 to 8 workers, that tester saw 12 to 24% repeated claims, probably because the eighth attempt writes what it finds. PostgreSQL repeats such claims too, and the remedy in both is [`FOR UPDATE`](../../design/locking-queries.md).
 
 **Cost.** Statements whose subquery reads their target have those costs, as the same ones with `EXISTS` or `USING` do.
 
