@@ -5,6 +5,8 @@ import io.lockstep.gateway.activity.StatementStatistics;
 import io.lockstep.gateway.frontend.ActivityService;
 import io.lockstep.gateway.frontend.ClientRegistry;
 import io.lockstep.gateway.frontend.LaneBackend;
+import io.lockstep.gateway.lane.ConfirmationWaiters;
+import io.lockstep.gateway.lane.ConfirmedCuts;
 import io.lockstep.gateway.lane.CutWaiters;
 import io.lockstep.gateway.lane.ExportPins;
 import io.lockstep.gateway.lane.GatewayMemory;
@@ -87,6 +89,7 @@ public final class Gateway {
                 memory,
                 scanPermits,
                 new SequenceCache(),
+                new ConfirmedCuts(runtime, cluster),
                 tuning,
                 runtime.loop(0).wallClockMicros());
         this.backends = new LaneBackend[runtime.loopCount()];
@@ -157,6 +160,7 @@ public final class Gateway {
                 new CoarseClock(loop),
                 new CutWaiters(cluster, loop),
                 new LeaseWaiters(runtime.nodeId(), cluster, loop),
+                new ConfirmationWaiters(resources.confirmedCuts(), loop),
                 new TurnQueue(loop),
                 new TokenReporter(),
                 new WritePacer(WritePacer.Kind.TRANSACTION, loop, cluster),

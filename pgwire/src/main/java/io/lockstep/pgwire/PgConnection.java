@@ -57,6 +57,7 @@ public final class PgConnection implements ConnectionHandler {
     private @Nullable CopyInHandler copyHandler;
     private @Nullable Runnable drainListener;
     private @Nullable Runnable idleListener;
+    private long receivedByteCount;
     private int messageType;
     private int remainingTurnMessages;
     private long turnEndUnits;
@@ -99,6 +100,15 @@ public final class PgConnection implements ConnectionHandler {
     /** Returns whether the current message waited so long for its turn that new work should be refused. */
     public boolean isOverloaded() {
         return isOverloaded;
+    }
+
+    public long getReceivedByteCount() {
+        return receivedByteCount;
+    }
+
+    /** Returns how many of the received bytes belong to the current message and to earlier ones. */
+    public long getDispatchedByteCount() {
+        return receivedByteCount - input.size();
     }
 
     /** Stops dispatching messages until {@link #resume}. */
@@ -220,6 +230,7 @@ public final class PgConnection implements ConnectionHandler {
     public void onData(ByteBuf bytes) {
         try {
             if (!isClosed) {
+                receivedByteCount += bytes.readableBytes();
                 input.append(bytes);
             }
         } finally {

@@ -76,10 +76,12 @@ public final class BackupCommand implements Callable<Integer> {
         BackupJournal.Start start = journal.getStart();
         Catalog catalog = Codec.of(Catalog.class).decode(start.catalog().readVerified(directory));
         Map<String, Long> laterValues;
+        String readConsistency;
         try (RowProgress progress = new RowProgress("Saving", RowProgress.UNKNOWN_TOTAL);
                 RetryingConnection connection = new RetryingConnection(url, 0)) {
             new TableSaver(directory, url, connectionCount, catalog, journal, progress).saveTables();
             laterValues = connection.run(BackupCommand::fetchSequenceState).values();
+            readConsistency = connection.run(BackupCommand::fetchReadConsistency);
         } catch (SQLException e) {
             throw addAdvice(e);
         }
@@ -88,7 +90,8 @@ public final class BackupCommand implements Callable<Integer> {
                 Instant.now().toString(),
                 start.catalog(),
                 journal.listDataFiles(),
-                selectFurthestValues(catalog, start.sequenceValues(), laterValues));
+                selectFurthestValues(catalog, start.sequenceValues(), laterValues),
+                readConsistency);
         manifest.write(directory);
         journal.delete();
         System.out.println("Saved " + manifest.countRows() + " rows of "
@@ -167,6 +170,14 @@ public final class BackupCommand implements Callable<Integer> {
             checkArgument(entries.findAny().isEmpty(), "directory %s is not empty", directory);
         }
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    }
+
+    private static String fetchReadConsistency(Database database) throws SQLException {
+        try (Statement statement = database.connection().createStatement();
+                ResultSet row = statement.executeQuery("SHOW read_consistency")) {
+            checkState(row.next(), "SHOW read_consistency returned no row");
+            return row.getString(1);
+        }
     }
 
     private static SequenceState fetchSequenceState(Database database) throws SQLException {

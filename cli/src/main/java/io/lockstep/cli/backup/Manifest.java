@@ -12,18 +12,21 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The index of a backup directory. It is written last, so a directory without one is an incomplete backup.
  *
  * @param sequenceValues by sequence name, a value at or beyond every value that was generated before the cut
+ * @param readConsistency the cluster's setting, or null in a backup of an earlier release
  */
 record Manifest(
         int formatVersion,
         String createdAt,
         StoredFile catalog,
         List<DataFile> dataFiles,
-        Map<String, Long> sequenceValues) {
+        Map<String, Long> sequenceValues,
+        @Nullable String readConsistency) {
     static final int FORMAT_VERSION = 2;
 
     /** Pads {@code char(n)} values, which hides the trailing spaces that casts of feature version 1 stored. */

@@ -7,6 +7,7 @@ import io.lockstep.cli.transfer.Database;
 import io.lockstep.cli.transfer.ParallelLoader;
 import io.lockstep.cli.transfer.RowProgress;
 import io.lockstep.client.UrlOption;
+import io.lockstep.protocol.cluster.ReadFreshness;
 import io.lockstep.protocol.layout.ViewQueryValidator;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.analyzer.CatalogRebinder;
@@ -84,6 +85,11 @@ public final class RestoreCommand implements Callable<Integer> {
             List<String> warnings = new ArrayList<>(loader.reloadAmbiguousTables(database, manifest.dataFiles()));
             restoreSequences(database, catalog, manifest);
             schema.restoreDependents();
+            if (manifest.readConsistency() != null) {
+                boolean isLatest = ReadFreshness.parseConsistency(manifest.readConsistency());
+                database.execute(
+                        "ALTER SYSTEM SET read_consistency = '" + ReadFreshness.formatConsistency(isLatest) + "'");
+            }
             warnings.addAll(schema.listWarnings());
             warnings.forEach(warning -> System.err.println("Warning: " + warning));
             long viewCount = schema.getRestoredCatalog().views().stream()

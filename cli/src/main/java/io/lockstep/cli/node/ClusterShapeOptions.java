@@ -1,6 +1,7 @@
 package io.lockstep.cli.node;
 
 import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.ReadFreshness;
 import picocli.CommandLine.Option;
 
 /** The settings with which a cluster first forms. */
@@ -32,14 +33,24 @@ public final class ClusterShapeOptions {
             description = "How long a node may be down before its replicas are replaced.")
     private int deadNodeTimeoutSeconds = ClusterSettings.DEFAULT.deadNodeTimeoutSeconds();
 
+    @Option(
+            names = "--read-consistency",
+            paramLabel = "latest|session",
+            description = "Whether reads see every acknowledged write, or only those of their session and its tokens.")
+    private String readConsistency = "session";
+
     public ClusterSettings toSettings() {
         return new ClusterSettings(
-                shardCount,
-                ClusterSettings.DEFAULT.replicationFactor(),
-                viewPartitions,
-                viewReplicas,
-                projectorPartitions,
-                ClusterSettings.DEFAULT.projectorReplicas(),
-                deadNodeTimeoutSeconds);
+                        shardCount,
+                        ClusterSettings.DEFAULT.replicationFactor(),
+                        viewPartitions,
+                        viewReplicas,
+                        projectorPartitions,
+                        ClusterSettings.DEFAULT.projectorReplicas(),
+                        deadNodeTimeoutSeconds)
+                .withFreshness(
+                        ReadFreshness.parseConsistency(readConsistency)
+                                ? ReadFreshness.INITIAL_LATEST
+                                : ReadFreshness.SESSION);
     }
 }

@@ -11,6 +11,7 @@ import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.ReadFreshness;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -58,6 +59,9 @@ final class CommandExecutor {
                     builds.startChange(requestId, request.change(), request.preconditions());
                 }
 
+                case ControllerCommand.AlterSystem(String name, String value)
+                when name.equals(ReadFreshness.CONSISTENCY_SETTING) ->
+                    setReadConsistency(requestId, ReadFreshness.parseConsistency(value));
                 case ControllerCommand.Rebuild(int relationId) -> builds.startRelationRebuild(requestId, relationId);
 
                 default -> uncommitted.recordOutcome(new Outcome(requestId, computeValue(nodeId, command), null, null));
@@ -65,6 +69,15 @@ final class CommandExecutor {
         } catch (SqlException e) {
             uncommitted.recordOutcome(new Outcome(requestId, 0, e.error(), null));
         }
+    }
+
+    /** Like a schema change, it returns once no node can serve a statement without it. */
+    private void setReadConsistency(UUID requestId, boolean isLatest) {
+        long cutNumber = uncommitted.requireCut();
+        uncommitted
+                .metadata()
+                .setFreshness(uncommitted.metadata().getFreshness().withConsistency(isLatest, cutNumber));
+        uncommitted.recordOutcome(new Outcome(requestId, cutNumber, null, 0L));
     }
 
     /** A change that names its new objects by the ids of others must not even be validated, or its error would mislead. */

@@ -87,6 +87,7 @@ public final class ControllerLeader {
     private final CommandExecutor commands;
     private final CommandResponses responses;
     private final FreshCutRounds freshCuts;
+    private final CutConfirmations confirmations;
     private final StatusQueries queries;
     private final SequenceCheckpoints sequenceCheckpoints;
 
@@ -133,6 +134,7 @@ public final class ControllerLeader {
         commands = new CommandExecutor(uncommitted, committed.cuts(), builds, placer, sessions);
         responses = new CommandResponses(uncommitted, nodes, leases);
         freshCuts = new FreshCutRounds(rpc, uncommitted);
+        confirmations = new CutConfirmations(uncommitted, committed, nodes, leases, freshCuts);
         queries = new StatusQueries(committed, nodes);
         sequenceCheckpoints = new SequenceCheckpoints(endpoint, uncommitted, committed);
         announceLeadership();
@@ -173,6 +175,10 @@ public final class ControllerLeader {
                 advanceCommands();
             }
             case ControllerMessage.FetchFreshCut(UUID requestId) -> freshCuts.addRequest(requestId, responder);
+            case ControllerMessage.ConfirmCut confirmation -> {
+                Message response = confirmations.createResponse(confirmation);
+                runAfterQuorumConfirms(() -> responder.accept(response));
+            }
             case ControllerMessage.FetchCuts(long firstNumber, int maxCount) ->
                 responder.accept(queries.fetchCuts(firstNumber, maxCount));
             case ControllerMessage.FetchSequenceCallCounts(List<Integer> sequenceIds) -> {
@@ -226,15 +232,20 @@ public final class ControllerLeader {
         }
     }
 
-    /** A deposed leader may lack the latest schema change, so a quorum confirms this one first. */
     private void grantLease(Address sender, FeedMessage.LeaseRequest request) {
+        runAfterQuorumConfirms(() -> endpoint.send(
+                sender,
+                new FeedMessage.LeaseGrant(
+                        request, committed.cuts().latestCut().number(), ServingLease.DURATION_NANOS)));
+    }
+
+    /** A deposed leader may lack the latest cuts and schema changes. It never runs {@code task}. */
+    private void runAfterQuorumConfirms(Runnable task) {
         requireNonNull(replication.findGroup(GroupPlacement.CONTROLLER_GROUP_ID))
                 .readIndex(new ReplicatedGroup.ReadIndexCallback() {
                     @Override
                     public void onConfirmed(LogPosition appliedPosition) {
-                        long cutNumber = committed.cuts().latestCut().number();
-                        endpoint.send(
-                                sender, new FeedMessage.LeaseGrant(request, cutNumber, ServingLease.DURATION_NANOS));
+                        task.run();
                     }
 
                     @Override
@@ -253,6 +264,7 @@ public final class ControllerLeader {
         pendingJoins.clear();
         nodes.updateLiveness();
         leases.update();
+        confirmations.update();
         advanceCommands();
         freshCuts.answerExpiredRequests();
         uncommitted.schedule(TICK_NANOS, this::tick);

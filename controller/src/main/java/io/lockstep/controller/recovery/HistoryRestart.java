@@ -49,7 +49,8 @@ public final class HistoryRestart {
         ClusterMetadata metadata = new ClusterMetadata(
                 old.clusterId(),
                 old.version() + SKIPPED_IDS,
-                old.settings(),
+                // The first cut of a history covers no write.
+                old.settings().withFreshness(old.settings().freshness().withEnablingCut(cutNumber)),
                 catalog,
                 nodes,
                 survivors.reconcilePlacement(old.controller(), lostNodeIds).withLeader(leaderId),

@@ -29,6 +29,7 @@ public record Lane(
         CoarseClock coarseClock,
         CutWaiters cutWaiters,
         LeaseWaiters leaseWaiters,
+        ConfirmationWaiters confirmationWaiters,
         TurnQueue pageTurns,
         TokenReporter tokenReporter,
         WritePacer transactionPacer,

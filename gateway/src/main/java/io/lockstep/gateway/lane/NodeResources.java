@@ -13,6 +13,6 @@ public record NodeResources(
         GatewayMemory memory,
         Semaphore scanPermits,
         SequenceCache sequences,
+        ConfirmedCuts confirmedCuts,
         TuningConfig tuning,
-
         long startTimeMicros) {}

@@ -86,11 +86,19 @@ public final class PageRead {
             Session session, PackedParameters parameters, FormatCodes formats, @Nullable ReadAhead readAhead) {
         IndexAccess index = requireNonNull(access);
         PreparedRead read = prepareRead(session, index, formats);
-        if (session.settings().readsLatest()) {
-            return session.token()
-                    .awaitCoverage(true)
-                    .thenCompose(_ -> readRange(session, index, read, parameters, null));
-        }
+        LoopFuture<Void> refresh = session.freshness().refreshTokenForPage();
+        return refresh.hasSucceeded()
+                ? readAtToken(session, index, read, parameters, formats, readAhead)
+                : refresh.thenCompose(_ -> readAtToken(session, index, read, parameters, formats, readAhead));
+    }
+
+    private LoopFuture<Void> readAtToken(
+            Session session,
+            IndexAccess index,
+            PreparedRead read,
+            PackedParameters parameters,
+            FormatCodes formats,
+            @Nullable ReadAhead readAhead) {
         LoopFuture<Page> earlyPage = readAhead == null ? null : readAhead.takePage(this, parameters, formats);
         if (earlyPage == null || !session.token().isSchemaCurrent(catalogVersion)) {
             return readRange(session, index, read, parameters, null);
@@ -113,7 +121,7 @@ public final class PageRead {
         PreparedRead read = prepareRead(session, index, formats);
         return session.transaction()
                 .isolation()
-                .acquireSnapshot(session.settings().readsLatest())
+                .acquireSnapshot(/* asksAllShards= */ false)
                 .thenCompose(snapshot -> {
                     if (snapshot.catalog().version() != catalogVersion) {
                         throw new SqlException(ShardResult.STALE_PLAN);

@@ -194,10 +194,9 @@ public final class PreparedQuery {
         transaction.isolation().recordReadWithoutLock();
         // A table read finds every acknowledged write. If it names its keys, only their shards are asked for their
         // positions.
-        boolean isLatest = scansAllShards || session.settings().readsLatest();
         if (!needsSnapshot && !transaction.isolation().holdsOneCut()) {
             return session.token()
-                    .awaitCoverage(isLatest)
+                    .awaitReadCut(scansAllShards)
                     .thenCompose(_ -> session.token().confirmSchema(catalog.version()))
                     .thenApply(_ -> execute(context, null, LockedRows.NONE));
         }
@@ -207,7 +206,7 @@ public final class PreparedQuery {
                                 session,
                                 () -> coverKeyedShards(session, keys)
                                         .thenCompose(
-                                                _ -> transaction.isolation().acquireSnapshot(isLatest))
+                                                _ -> transaction.isolation().acquireSnapshot(scansAllShards))
                                         .thenApply(snapshot -> executeAtSnapshot(context, snapshot, lockedRows)))));
     }
 

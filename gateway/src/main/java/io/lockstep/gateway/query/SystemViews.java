@@ -114,7 +114,7 @@ public final class SystemViews {
                     new Definition(
                             parseColumns("name text, setting text"),
                             session -> LoopFuture.completedFuture(
-                                    session.settings().listValues())))
+                                    session.parameters().listValues())))
             .put(
                     "pg_catalog.pg_stat_activity",
                     new Definition(parseColumns(ActivityViews.ACTIVITY_COLUMNS), ActivityViews::listActivity))
@@ -150,9 +150,9 @@ public final class SystemViews {
                     : rows.thenApply(fetched -> hideRowValues(definition.columns, fetched));
         }
         List<String> searchPath = session.getSearchPath();
-        LoopFuture<Void> freshness = session.settings().readsLatest()
+        LoopFuture<Void> freshness = session.freshness().readsLatest()
                 ? session.token()
-                        .awaitCoverage(true)
+                        .awaitReadCut(/* asksAllShards= */ false)
                         .thenCompose(_ -> session.token().awaitNode())
                 : session.token().awaitSchema();
         return freshness.thenCompose(_ -> session.schema().committedSchema().read(committed -> {
@@ -241,6 +241,7 @@ public final class SystemViews {
     private static Stream<Object[]> listSettings(ClusterView cluster) {
         ClusterMetadata metadata = cluster.metadata();
         Map<String, Integer> values = metadata.settings().toMap();
+        values.put("current_staleness_bound_ms", metadata.settings().freshness().boundMillis());
         values.put(FeatureVersion.SETTING_NAME, metadata.catalog().featureVersion());
         return values.entrySet().stream().map(entry -> createRow(entry.getKey(), entry.getValue()));
     }

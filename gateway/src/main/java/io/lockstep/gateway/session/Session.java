@@ -48,7 +48,7 @@ public final class Session {
     private static final int NO_USER = -1;
 
     /** Replaces a shorter {@code lockstep.wait_timeout} between the parts of a commit, where only an outage may end a wait. */
-    private static final long UNINTERRUPTIBLE_WAIT_TIMEOUT_NANOS = SECONDS.toNanos(15);
+    static final long UNINTERRUPTIBLE_WAIT_TIMEOUT_NANOS = SECONDS.toNanos(15);
 
     private final Lane lane;
     private final PgConnection connection;
@@ -59,6 +59,7 @@ public final class Session {
     private final int userId;
     private final Cancellation cancellation = new Cancellation();
     private final SessionToken token;
+    private final SessionFreshness freshness;
     private final SessionParameters parameters;
     private final Transaction transaction;
     private final SchemaTransaction schema;
@@ -81,6 +82,7 @@ public final class Session {
         this.user = user;
         this.userId = findUserId(lane.cluster().metadata().catalog(), user);
         this.token = new SessionToken(this, lane);
+        this.freshness = new SessionFreshness(this, lane);
         this.parameters = new SessionParameters(this);
         this.transaction = new Transaction(this);
         this.schema = new SchemaTransaction(this);
@@ -129,6 +131,10 @@ public final class Session {
 
     public SessionToken token() {
         return token;
+    }
+
+    public SessionFreshness freshness() {
+        return freshness;
     }
 
     public SessionParameters parameters() {
@@ -323,7 +329,7 @@ public final class Session {
 
     /** Sends DDL once a cut covers the session's writes. After a cancellation, the controller's reply still decides. */
     public LoopFuture<Void> changeSchema(Supplier<ControllerClient.Build> request) {
-        return token.awaitCoverage(false)
+        return token.awaitCoverage()
                 .thenCompose(_ -> {
                     ControllerClient.Build build = request.get();
                     return cancellation

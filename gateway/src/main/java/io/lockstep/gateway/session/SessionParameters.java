@@ -10,6 +10,7 @@ import io.lockstep.gateway.token.Token;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.ReadFreshness;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
@@ -19,6 +20,7 @@ import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.User;
 import io.lockstep.sql.plan.SessionCommand.Isolation;
 import io.lockstep.sql.plan.SessionCommand.TransactionModes;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -100,8 +102,12 @@ public final class SessionParameters {
                     throw SqlException.unsupported("switching to another role").withHint("Connect as that user.");
                 }
             }
-            case "lockstep.read_cut", READ_POSITIONS, "lockstep.commit_position", "is_superuser", "lc_ctype" ->
-                throw Setting.createReadOnlyError(name);
+            case "lockstep.read_cut",
+                    READ_POSITIONS,
+                    "lockstep.commit_position",
+                    "is_superuser",
+                    "lc_ctype",
+                    ReadFreshness.CONSISTENCY_SETTING -> throw Setting.createReadOnlyError(name);
             default -> {
                 String newValue = value != null ? value : Objects.requireNonNullElse(resetValues.find(name), "");
                 State changed = new State(
@@ -164,11 +170,27 @@ public final class SessionParameters {
                 formatBoolean(session.transaction().isolation().isReadOnly());
             case "is_superuser" -> formatBoolean(session.hasPrivilege(Privilege.ADMIN));
             case "session_authorization" -> session.user();
+            case "lockstep.read_consistency" ->
+                ReadFreshness.formatConsistency(session.freshness().readsLatest());
+            case ReadFreshness.CONSISTENCY_SETTING ->
+                ReadFreshness.formatConsistency(session.lane()
+                        .cluster()
+                        .metadata()
+                        .settings()
+                        .freshness()
+                        .readsLatest());
             case "role" -> "none";
             case "lc_ctype" ->
                 session.lane().cluster().metadata().catalog().getDatabase().getCharacterType();
             default -> state.current.find(name);
         };
+    }
+
+    /** Returns a row of name and value for each {@link Setting}. */
+    public List<Object[]> listValues() {
+        return Arrays.stream(Setting.values())
+                .map(setting -> new Object[] {setting.parameterName(), get(setting.parameterName())})
+                .toList();
     }
 
     /** Writes a ParameterStatus for each reported parameter that has changed. */

@@ -99,8 +99,7 @@ public final class SessionToken {
         }
     }
 
-    /** Must precede each statement, which may not reuse the fresh cut or the shard positions of an earlier one. */
-    public void resetFreshness() {
+    void resetFreshness() {
         freshness = null;
     }
 
@@ -113,30 +112,63 @@ public final class SessionToken {
         return Futures.call(attempt).whenComplete((_, _) -> reusesFreshness = false);
     }
 
+    boolean reusesFreshness() {
+        return reusesFreshness;
+    }
+
     public boolean reusesFreshCut() {
         return reusesFreshness && freshness != null && freshness.coversAllShards;
     }
 
-    /** Waits until a cut covers the token or, if {@code isLatest}, every write acknowledged to anyone. */
-    public LoopFuture<Void> awaitCoverage(boolean isLatest) {
-        if (!isLatest) {
-            return awaitPositions(NO_SHARD);
-        }
+    /** Waits until a cut covers the token. */
+    public LoopFuture<Void> awaitCoverage() {
+        return awaitPositions(NO_SHARD);
+    }
+
+    /**
+     * Waits until a cut covers the token and what the session's read consistency requires.
+     *
+     * @param asksAllShards whether the cut must cover every committed write, also those that are not acknowledged yet
+     */
+    public LoopFuture<Void> awaitReadCut(boolean asksAllShards) {
+        return (asksAllShards ? addCutOfAllShards() : session.freshness().refreshToken())
+                .thenCompose(_ -> awaitPositions(NO_SHARD));
+    }
+
+    LoopFuture<Void> addCutOfAllShards() {
         if (reusesFreshCut()) {
             // The fresh cut may be from the middle of a transaction whose table locks the new plan no longer sees.
             token.addCut(cluster.latestCut().number());
-            return awaitPositions(NO_SHARD);
+            return LoopFuture.DONE;
         }
         Freshness statementFreshness = getFreshness();
         long timeoutNanos = session.settings().waitTimeoutNanos();
         return session.cancellation()
                 .startOperation(() -> lane.controller().fetchFreshCut(timeoutNanos))
                 .thenAccept(freshCut -> {
-                    token.addCut(freshCut);
-                    importedCut = Math.max(importedCut, freshCut);
+                    importCut(freshCut);
                     statementFreshness.coversAllShards = true;
-                })
-                .thenCompose(_ -> awaitPositions(NO_SHARD));
+                });
+    }
+
+    /** Adds a cut from the controller, which this node may not have received yet. */
+    void importCut(long cutNumber) {
+        token.addCut(cutNumber);
+        importedCut = Math.max(importedCut, cutNumber);
+    }
+
+    /** Waits until this node has a cut that covers the token. The writes have committed, so only an outage ends the wait. */
+    LoopFuture<Void> awaitCommitCoverage() {
+        CutWaiters.Condition condition = cut -> cut.number() < token.cut()
+                ? CutWaiters.Threshold.ofCut(token.cut())
+                : findThreshold(token, cut, NO_SHARD);
+        return lane.cutWaiters()
+                .awaitCondition(
+                        condition,
+                        Math.max(session.settings().waitTimeoutNanos(), Session.UNINTERRUPTIBLE_WAIT_TIMEOUT_NANOS),
+                        cut -> "node %d has received no cut after %d that covers it"
+                                .formatted(lane.runtime().nodeId(), cut.number()))
+                .thenRun(() -> token.compact(coverage));
     }
 
     /**

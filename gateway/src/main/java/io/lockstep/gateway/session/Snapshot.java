@@ -33,12 +33,12 @@ public final class Snapshot {
         }));
     }
 
-    /** Pins a cut that covers the session's token: the latest if {@code isLatest}, and otherwise perhaps a stable one. */
-    static LoopFuture<Snapshot> acquire(Session session, boolean isLatest) {
+    /** Pins a cut that covers the session's token: the latest if {@code asksAllShards}, and otherwise perhaps a stable one. */
+    static LoopFuture<Snapshot> acquire(Session session, boolean asksAllShards) {
         return session.token()
-                .awaitCoverage(isLatest)
+                .awaitReadCut(asksAllShards)
                 .thenCompose(_ -> session.token().awaitNode())
-                .thenCompose(_ -> isLatest ? pinLatestCut(session) : pinPreferredCut(session));
+                .thenCompose(_ -> asksAllShards ? pinLatestCut(session) : pinPreferredCut(session));
     }
 
     public Cut cut() {

@@ -250,6 +250,14 @@ public final class Transaction implements TransactionContext {
 
     @Override
     public LoopFuture<Void> finishTransaction(boolean isCommitted) {
+        // The next holder of the transaction's advisory locks must see its writes.
+        LoopFuture<Void> visibility = session.freshness().finishTransaction(isCommitted);
+        return visibility.hasSucceeded()
+                ? releaseState(isCommitted)
+                : visibility.handleCompose((_, _) -> releaseState(isCommitted).thenCompose(_ -> visibility));
+    }
+
+    private LoopFuture<Void> releaseState(boolean isCommitted) {
         finishListener.accept(isCommitted);
         session.parameters().finishTransaction(isCommitted);
         isolation.reset();

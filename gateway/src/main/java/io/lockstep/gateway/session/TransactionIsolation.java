@@ -121,6 +121,7 @@ public final class TransactionIsolation {
     /** Records the start of a write statement, whose own reads come before its lock. */
     public void recordWrite() {
         hasWrite = true;
+        session.freshness().recordWrite();
     }
 
     /** Records a read of a view or of unlocked rows, if the isolation level allows one. */
@@ -154,7 +155,7 @@ public final class TransactionIsolation {
     }
 
     /** Returns the cut for a statement to read at. Pass it to {@link #releaseSnapshot} afterwards. */
-    public LoopFuture<Snapshot> acquireSnapshot(boolean isLatest) {
+    public LoopFuture<Snapshot> acquireSnapshot(boolean asksAllShards) {
         if (snapshot != null) {
             if (!session.token().isCoveredBy(snapshot.cut())) {
                 throw new SqlException(
@@ -165,7 +166,7 @@ public final class TransactionIsolation {
             }
             return LoopFuture.completedFuture(snapshot);
         }
-        return Snapshot.acquire(session, isLatest).thenApply(acquired -> {
+        return Snapshot.acquire(session, asksAllShards).thenApply(acquired -> {
             snapshot = holdsOneCut() ? acquired : null;
             return acquired;
         });

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 /** The configuration parameters that a session stores. Each normalizer returns null for an invalid value. */
 public enum Setting {
     ATOMICITY("lockstep.atomicity", "transaction", SettingValues.oneOf("transaction", "single_key", "per_key")),
-    READ_CONSISTENCY("lockstep.read_consistency", "session", SettingValues.oneOf("session", "latest")),
     FOLLOWER("lockstep.follower", "off", SettingValues::normalizeBoolean),
+    /** {@code default} follows the cluster's setting. */
+    READ_CONSISTENCY("lockstep.read_consistency", "default", SettingValues.oneOf("session", "latest", "default")),
     WAIT_TIMEOUT("lockstep.wait_timeout", "5s", SettingValues::normalizeDuration),
     STATEMENT_TIMEOUT("statement_timeout", "0", SettingValues::normalizeDuration),
     LOCK_TIMEOUT("lock_timeout", "0", SettingValues::normalizeDuration),

@@ -11,7 +11,6 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Namespace;
 import io.lockstep.sql.type.Values;
 import java.time.ZoneId;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +39,7 @@ public final class Settings {
     private final long idleInTransactionTimeoutNanos;
     private final boolean isPerKey;
     private final boolean isSingleKey;
-    private final boolean readsLatest;
+    private final @Nullable Boolean readsLatest;
     private final boolean isReadOnlyByDefault;
     private final String defaultIsolation;
 
@@ -56,7 +55,8 @@ public final class Settings {
         idleInTransactionTimeoutNanos = parseNanos(Setting.IDLE_IN_TRANSACTION_TIMEOUT);
         isPerKey = get(Setting.ATOMICITY).equals("per_key");
         isSingleKey = get(Setting.ATOMICITY).equals("single_key");
-        readsLatest = get(Setting.READ_CONSISTENCY).equals("latest");
+        String consistency = get(Setting.READ_CONSISTENCY);
+        readsLatest = consistency.equals("default") ? null : consistency.equals("latest");
         isReadOnlyByDefault = get(Setting.DEFAULT_READ_ONLY).equals("on");
         defaultIsolation = get(Setting.DEFAULT_ISOLATION);
     }
@@ -157,13 +157,6 @@ public final class Settings {
         return idleInTransactionTimeoutNanos;
     }
 
-    /** Returns a row of name and value for each parameter. */
-    public List<Object[]> listValues() {
-        return Arrays.stream(Setting.values())
-                .map(setting -> new Object[] {setting.parameterName(), get(setting)})
-                .toList();
-    }
-
     public boolean isSingleKey() {
         return isSingleKey;
     }
@@ -172,7 +165,8 @@ public final class Settings {
         return isPerKey;
     }
 
-    public boolean readsLatest() {
+    /** Returns null if the session follows the cluster's setting. */
+    public @Nullable Boolean readsLatest() {
         return readsLatest;
     }
 

@@ -118,7 +118,7 @@ final class Cursors {
                     .thenCompose(_ -> LoopFuture.failedFuture(new SqlException(ShardResult.STALE_PLAN)));
         }
         return session.token()
-                .awaitCoverage(session.settings().readsLatest())
+                .awaitReadCut(/* asksAllShards= */ false)
                 .thenCompose(_ -> session.token().confirmSchema(catalog.version()))
                 .thenCompose(_ -> {
                     ChangeFeed feed = new ChangeFeed(session, catalog, command);

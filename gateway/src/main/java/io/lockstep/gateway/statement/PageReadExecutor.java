@@ -77,7 +77,7 @@ final class PageReadExecutor {
 
     /** Starts the pipelined page reads that follow a forwarded one, at the cut that it has just returned. */
     private void startReadAhead() {
-        if (session.coordinator().isInBlock() || session.settings().readsLatest()) {
+        if (session.coordinator().isInBlock()) {
             return;
         }
         ReadAhead reads = new ReadAhead(session);

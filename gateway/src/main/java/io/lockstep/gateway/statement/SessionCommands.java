@@ -99,7 +99,7 @@ final class SessionCommands {
 
     static LoopFuture<RowSource> show(Session session, String name, @Nullable Command previousCommand) {
         if (name.equals(ALL)) {
-            return LoopFuture.completedFuture(RowSource.of(session.settings().listValues()));
+            return LoopFuture.completedFuture(RowSource.of(session.parameters().listValues()));
         }
         LoopFuture<String> text = name.equals("lockstep.route")
                 ? LoopFuture.completedFuture(

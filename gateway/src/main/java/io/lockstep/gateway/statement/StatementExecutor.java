@@ -129,7 +129,7 @@ public final class StatementExecutor {
 
     private void resetRetries() {
         retries = null;
-        session.token().resetFreshness();
+        session.freshness().beginStatement();
     }
 
     /** Runs a statement of the simple protocol, where a write describes its result only if it succeeds. */
@@ -214,6 +214,7 @@ public final class StatementExecutor {
 
     /** Binds the statement to the schema that it has to run under. */
     private LoopFuture<Void> bindToCatalog(Portal portal, long rowLimit) {
+        session.freshness().endPageReads();
         lazyTransaction.start();
         Catalog catalog = transaction.getCatalog();
         CompiledStatement cached = portal.statement().findCompiled(session, catalog);
@@ -228,6 +229,9 @@ public final class StatementExecutor {
                 statement.requiredPrivilege(),
                 statement.bound().requiredGrants(),
                 statement.bound().tag());
+        if (statement.command() instanceof Command.Ddl || statement.command() instanceof Command.CopyFrom) {
+            session.freshness().recordWrite();
+        }
         if (statement.command() instanceof Command.Subscribe
                 && session.schema().isActive()
                 && !session.coordinator().isInBlock()) {

@@ -51,6 +51,6 @@ public interface TransactionContext {
 
     void sendWarning(String sqlState, String message);
 
-    /** Releases what the session holds for the transaction that has just ended. Never fails. */
+    /** Releases what the session holds for the transaction that has just ended. It fails only with 08007, if a commit does not become visible. */
     LoopFuture<Void> finishTransaction(boolean isCommitted);
 }

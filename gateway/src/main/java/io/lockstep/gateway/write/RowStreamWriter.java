@@ -213,7 +213,7 @@ final class RowStreamWriter {
         bulkWriter = bulk;
         return session.coordinator()
                 .prepareBulkWrite()
-                .thenCompose(_ -> session.token().awaitCoverage(false))
+                .thenCompose(_ -> session.token().awaitCoverage())
                 .thenCompose(_ -> Futures.forEach(
                         buffer,
                         buffered -> getRows().hasWritesUnder(buffered.shardKey)

@@ -1,9 +1,12 @@
 package io.lockstep.protocol.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Cluster-wide settings. Replica counts are targets, capped by the number of nodes that have the role.
@@ -18,6 +21,7 @@ import java.util.Map;
  * @param auditPassSeconds the time within which the continuous audit compares every view, or 0 for the default
  * @param chosenViewPartitions {@code viewPartitions}, or the count that the controller has chosen in its place
  * @param chosenProjectorPartitions the same for {@code projectorPartitions}
+ * @param freshness absent in a cluster of an earlier release, which keeps {@link ReadFreshness#SESSION}
  */
 public record ClusterSettings(
         int shardCount,
@@ -32,7 +36,8 @@ public record ClusterSettings(
         int fanOutBudgetRows,
         int auditPassSeconds,
         int chosenViewPartitions,
-        int chosenProjectorPartitions) {
+        int chosenProjectorPartitions,
+        ReadFreshness freshness) {
     public static final int AUTOMATIC = 0;
     public static final int MAX_VIEW_PARTITIONS = 1024;
     public static final ClusterSettings DEFAULT = new ClusterSettings(64, 3, AUTOMATIC, AUTOMATIC, AUTOMATIC, 2, 300);
@@ -57,6 +62,7 @@ public record ClusterSettings(
         checkRange("fan_out_budget_rows", fanOutBudgetRows, AUTOMATIC, 1 << 30);
         auditPassSeconds = auditPassSeconds == 0 ? DEFAULT_AUDIT_PASS_SECONDS : auditPassSeconds;
         checkRange("audit_pass_seconds", auditPassSeconds, 60, 30 * 86_400);
+        freshness = Objects.requireNonNullElse(freshness, ReadFreshness.SESSION);
         chosenViewPartitions = viewPartitions == AUTOMATIC ? Math.max(1, chosenViewPartitions) : viewPartitions;
         chosenProjectorPartitions =
                 projectorPartitions == AUTOMATIC ? Math.max(1, chosenProjectorPartitions) : projectorPartitions;
@@ -83,7 +89,8 @@ public record ClusterSettings(
                 AUTOMATIC,
                 DEFAULT_AUDIT_PASS_SECONDS,
                 viewPartitions,
-                projectorPartitions);
+                projectorPartitions,
+                ReadFreshness.SESSION);
     }
 
     public int resolveFanOutBudgetRows() {
@@ -99,18 +106,30 @@ public record ClusterSettings(
         }
         if (values.replace(name, value) == null) {
             throw new SqlException(SqlState.UNDEFINED_OBJECT, "unrecognized cluster setting \"" + name + "\"")
-                    .withHint("Cluster settings: " + String.join(", ", values.keySet()) + ".");
+                    .withHint("Cluster settings: " + String.join(", ", values.keySet()) + ", "
+                            + ReadFreshness.CONSISTENCY_SETTING + ".");
         }
-        return createFromMap(values, chosenViewPartitions, chosenProjectorPartitions);
+        return createFromMap(
+                values,
+                chosenViewPartitions,
+                chosenProjectorPartitions,
+                freshness.withRequestedBound(requireNonNull(values.get(ReadFreshness.BOUND_SETTING))));
+    }
+
+    public ClusterSettings withFreshness(ReadFreshness value) {
+        return createFromMap(toMap(), chosenViewPartitions, chosenProjectorPartitions, value);
     }
 
     /** Returns these settings with other counts in place of the automatic ones. */
     public ClusterSettings withChosenPartitions(int viewCount, int projectorCount) {
-        return createFromMap(toMap(), viewCount, projectorCount);
+        return createFromMap(toMap(), viewCount, projectorCount, freshness);
     }
 
     private static ClusterSettings createFromMap(
-            Map<String, Integer> values, int chosenViewPartitions, int chosenProjectorPartitions) {
+            Map<String, Integer> values,
+            int chosenViewPartitions,
+            int chosenProjectorPartitions,
+            ReadFreshness freshness) {
         int[] fields = values.values().stream().mapToInt(Integer::intValue).toArray();
         return new ClusterSettings(
                 fields[0],
@@ -125,7 +144,8 @@ public record ClusterSettings(
                 fields[9],
                 fields[10],
                 chosenViewPartitions,
-                chosenProjectorPartitions);
+                chosenProjectorPartitions,
+                freshness);
     }
 
     /** Returns the values by SQL name, in component order. */
@@ -142,10 +162,11 @@ public record ClusterSettings(
         values.put("history_retention_seconds", historyRetentionSeconds);
         values.put("fan_out_budget_rows", fanOutBudgetRows);
         values.put("audit_pass_seconds", auditPassSeconds);
+        values.put(ReadFreshness.BOUND_SETTING, freshness.requestedBoundMillis());
         return values;
     }
 
-    private static void checkRange(String name, int value, int minimum, int maximum) {
+    static void checkRange(String name, int value, int minimum, int maximum) {
         if (value < minimum || value > maximum) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,

@@ -5,6 +5,7 @@ import com.google.common.primitives.Primitives;
 import com.google.common.reflect.TypeToken;
 import io.lockstep.protocol.audit.AuditMessage;
 import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.ReadFreshness;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.EncodedAs;
 import io.lockstep.sql.catalog.Catalog;
@@ -45,7 +46,10 @@ final class SampleValues {
                     .put(Expression.class, seed -> new Expression.Column(seed, SqlType.TEXT))
                     .put(Plan.class, seed -> new Plan.ViewScan(seed, "", List.of(), List.of()))
                     .put(Catalog.class, Catalog.EMPTY.withFeatureVersion(1)::withVersion)
-                    .put(ClusterSettings.class, _ -> new ClusterSettings(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 600, 3, 5))
+                    .put(
+                            ClusterSettings.class,
+                            _ -> new ClusterSettings(
+                                    1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 600, 3, 5, new ReadFreshness(true, 12, 13, 14)))
                     .buildOrThrow();
 
     private static final int SEED_LIMIT = 8191;

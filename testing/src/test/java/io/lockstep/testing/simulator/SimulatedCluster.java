@@ -8,6 +8,7 @@ import io.lockstep.controller.CreationMarker;
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.protocol.cluster.ReadFreshness;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.runtime.NodeRuntime;
@@ -77,7 +78,11 @@ public final class SimulatedCluster {
                         /* projectorPartitions= */ simulation.drawElement(List.of(1, 1, 2, 3)),
                         /* projectorReplicas= */ random.nextInt(1, 3),
                         /* deadNodeTimeoutSeconds= */ simulation.drawElement(List.of(2, 300)))
-                .withSetting("fan_out_budget_rows", simulation.drawElement(List.of(ClusterSettings.AUTOMATIC, 1, 8)));
+                .withFreshness(simulation.drawBoolean(0.3) ? ReadFreshness.INITIAL_LATEST : ReadFreshness.SESSION)
+                .withSetting("fan_out_budget_rows", simulation.drawElement(List.of(ClusterSettings.AUTOMATIC, 1, 8)))
+                .withSetting(
+                        ReadFreshness.BOUND_SETTING,
+                        simulation.drawElement(List.of(ReadFreshness.AUTOMATIC_BOUND, 20)));
         // The small log is truncated within a run, so that replicas need snapshots and streams lose their input.
         this.replication = ReplicationOptions.forMemoryBudget(simulation.drawElement(List.of(8 << 10, 1 << 20)));
         // The small heap makes every cache evict.
@@ -114,6 +119,11 @@ public final class SimulatedCluster {
 
     public long getMemoryBytes() {
         return memoryBytes;
+    }
+
+    /** Returns whether the cluster was created with {@code read_consistency = 'latest'}. */
+    public boolean delaysCommits() {
+        return settings.freshness().delaysCommits();
     }
 
     public int shardCount() {

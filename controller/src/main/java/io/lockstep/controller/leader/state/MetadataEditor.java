@@ -12,6 +12,7 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowMap;
 import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.cluster.ReadFreshness;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogDelta;
@@ -132,6 +133,14 @@ public final class MetadataEditor {
 
     public GroupPlacement getGroup(int groupId) {
         return requireNonNull(groups.get(groupId));
+    }
+
+    public ReadFreshness getFreshness() {
+        return settings.freshness();
+    }
+
+    public void setFreshness(ReadFreshness value) {
+        setSettings(settings.withFreshness(value));
     }
 
     public void setSettings(ClusterSettings value) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** The transfers that clients have attempted, and what any read of their accounts and postings may show. */
 final class TransferModel {
@@ -67,6 +68,13 @@ final class TransferModel {
     /** Returns the transfers that a linearizable read must show if it starts now. */
     Set<Long> copyKnownIds() {
         return new TreeSet<>(knownIds);
+    }
+
+    Set<Long> listAcknowledgedIds() {
+        return transfers.stream()
+                .filter(transfer -> transfer.outcome == Outcome.COMMITTED)
+                .map(transfer -> transfer.id)
+                .collect(Collectors.toSet());
     }
 
     void recordCutRead(String positions, Set<Long> transferIds) {

@@ -225,7 +225,8 @@ final class TransferWorkload extends Workload {
             case 3 -> readBackup(client);
             case 4 -> {
                 client.executeSql("SET lockstep.read_consistency = 'latest'");
-                readView(client, model.copyKnownIds());
+                // Only a read that asks every shard also finds the commits that still wait for their acknowledgement.
+                readView(client, cluster.delaysCommits() ? model.listAcknowledgedIds() : model.copyKnownIds());
             }
             default -> readView(client, Set.of());
         }

@@ -1,0 +1,143 @@
+package io.lockstep.gateway.session;
+
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.lane.ConfirmedCuts;
+import io.lockstep.gateway.lane.Lane;
+import io.lockstep.gateway.token.Token;
+import io.lockstep.protocol.cluster.ReadFreshness;
+import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+
+/** A session's part in {@link ReadFreshness}: its reads follow all acknowledged writes, and its commits precede all later reads. */
+public final class SessionFreshness {
+    private final Session session;
+    private final Lane lane;
+    private final ConfirmedCuts confirmedCuts;
+
+    /** The token covers the writes that were acknowledged before the connection's input up to this offset was sent. */
+    private long freshInputOffset;
+
+    private boolean hasStatementStart;
+    private long statementStartNanos;
+    private boolean hasWrites;
+
+    SessionFreshness(Session session, Lane lane) {
+        this.session = session;
+        this.lane = lane;
+        this.confirmedCuts = lane.resources().confirmedCuts();
+    }
+
+    /** Returns whether the session's {@code lockstep.read_consistency}, or else the cluster's, is {@code latest}. */
+    public boolean readsLatest() {
+        Boolean setting = session.settings().readsLatest();
+        return setting == null ? getClusterFreshness().readsLatest() : setting;
+    }
+
+    /** Must precede each statement, which may not reuse the cuts or the shard positions that an earlier one has fetched. */
+    public void beginStatement() {
+        hasStatementStart = false;
+        session.token().resetFreshness();
+    }
+
+    /** Makes the token cover what a read must see, apart from the positions that it already has. */
+    public LoopFuture<Void> refreshToken() {
+        if (!readsLatest()) {
+            return LoopFuture.DONE;
+        }
+        confirmedCuts.recordRead();
+        if (!hasStatementStart || !session.token().reusesFreshness()) {
+            hasStatementStart = true;
+            statementStartNanos = lane.loop().nowNanos();
+        }
+        return addConfirmedCut(statementStartNanos);
+    }
+
+    /** Like {@link #refreshToken}, but once for all consecutive page reads that have already arrived. */
+    public LoopFuture<Void> refreshTokenForPage() {
+        if (session.connection().getDispatchedByteCount() <= freshInputOffset) {
+            confirmedCuts.recordRead();
+            return LoopFuture.DONE;
+        }
+        if (!readsLatest()) {
+            return LoopFuture.DONE;
+        }
+        long inputOffset = session.connection().getReceivedByteCount();
+        LoopFuture<Void> refresh = refreshToken();
+        if (!refresh.hasSucceeded()) {
+            return refresh.thenRun(() -> freshInputOffset = inputOffset);
+        }
+        freshInputOffset = inputOffset;
+        return refresh;
+    }
+
+    /** Must precede any statement that is not a page read. It may wait for a lock, or replace the token. */
+    public void endPageReads() {
+        freshInputOffset = 0;
+    }
+
+    /** Records a statement that writes rows or changes the schema. One that changes nothing may have seen a commit that is in no cut. */
+    public void recordWrite() {
+        hasWrites = true;
+    }
+
+    /** Waits, if the transaction has committed writes, until every read under {@code latest} sees them. Fails only with 08007. */
+    LoopFuture<Void> finishTransaction(boolean isCommitted) {
+        boolean hasCommittedWrites = hasWrites && isCommitted;
+        hasWrites = false;
+        // Without a lease, the cluster may have switched to 'latest' without this node.
+        if (!hasCommittedWrites
+                || (lane.leaseWaiters().hasLease() && !getClusterFreshness().delaysCommits())) {
+            return LoopFuture.DONE;
+        }
+        return Futures.call(session.token()::awaitCommitCoverage)
+                .thenCompose(_ -> awaitStalenessBound())
+                .exceptionally(failure -> {
+                    throw new SqlException(new SqlError(
+                                    SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                                    "the transaction has committed, but other sessions may not see it yet: "
+                                            + Futures.toSqlError(failure).message())
+                            .withHint("Do not repeat it. It becomes visible when this node reaches the controller."));
+                });
+    }
+
+    /** The metadata is at least as new as the covering cut, so its bound includes every confirmation of an earlier cut. */
+    private LoopFuture<Void> awaitStalenessBound() {
+        long waitNanos = getClusterFreshness().computeCommitWaitNanos();
+        if (waitNanos == 0) {
+            return LoopFuture.DONE;
+        }
+        LoopFuture<Void> expiry = new LoopFuture<>();
+        lane.loop().schedule(waitNanos, () -> expiry.complete(null));
+        return expiry;
+    }
+
+    private LoopFuture<Void> addConfirmedCut(long startNanos) {
+        if (!getClusterFreshness().coversAcknowledgedWrites()) {
+            return session.token().addCutOfAllShards();
+        }
+        long cutNumber = confirmedCuts.findCut(startNanos);
+        if (cutNumber != Token.NO_CUT) {
+            session.token().importCut(cutNumber);
+            return LoopFuture.DONE;
+        }
+        return session.cancellation()
+                .awaitOperation(lane.confirmationWaiters().awaitConfirmation(startNanos))
+                .thenCompose(isConfirmed -> {
+                    if (!isConfirmed
+                            && lane.loop().nowNanos() - startNanos
+                                    >= session.settings().waitTimeoutNanos()) {
+                        throw new SqlException(
+                                        SqlState.LOCK_NOT_AVAILABLE,
+                                        "lockstep.wait_timeout expired: the controller has not confirmed its latest cut")
+                                .withHint("Reads under lockstep.read_consistency = 'session' need no controller.");
+                    }
+                    return addConfirmedCut(startNanos);
+                });
+    }
+
+    private ReadFreshness getClusterFreshness() {
+        return lane.cluster().metadata().settings().freshness();
+    }
+}

@@ -1,0 +1,165 @@
+package io.lockstep.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.controller.feed.FeedMessage;
+import io.lockstep.protocol.cluster.ControllerMessage;
+import io.lockstep.protocol.cluster.ReadFreshness;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** P8: under {@code read_consistency = 'latest'}, a read on any connection reflects every acknowledged write. */
+class FreshReadSimulationTest extends ScriptedSimulationBase {
+    private static final String READ = "SELECT version FROM versions WHERE id = 1";
+    private static final String WRITE = "UPDATE counters SET version = version + 1 WHERE id = 1";
+    private static final String CURRENT_BOUND =
+            "SELECT setting FROM lockstep.settings WHERE name = 'current_staleness_bound_ms'";
+
+    @Test
+    void readsReflectAcknowledgedWritesUnderFaultsAndChangesOfTheSetting() {
+        ScenarioRunner.runSeeds(
+                16, List.of(FreshReadScenario.Check.values()), seed -> new FreshReadScenario(seed).run());
+    }
+
+    @Test
+    void openSessionsFollowTheClusterUnlessTheyHaveTheirOwnSetting() {
+        ScriptedSession session = startCounters(ReadFreshness.SESSION);
+        assertThat(session.query("SHOW lockstep.read_consistency")).isEqualTo("session");
+        openSession(0).execute("ALTER SYSTEM SET read_consistency = 'latest'");
+        assertThat(session.query("SHOW lockstep.read_consistency")).isEqualTo("latest");
+        session.execute("SET lockstep.read_consistency = 'session'");
+        assertThat(session.query("SHOW lockstep.read_consistency")).isEqualTo("session");
+        assertThat(session.query("SHOW read_consistency")).isEqualTo("latest");
+        session.execute("RESET lockstep.read_consistency");
+        assertThat(session.query("SHOW lockstep.read_consistency")).isEqualTo("latest");
+        session.execute("ALTER SYSTEM SET read_consistency = 'SESSION'");
+        assertThat(session.query("SELECT setting FROM pg_settings WHERE name = 'lockstep.read_consistency'"))
+                .isEqualTo("session");
+        assertThat(session.query("ALTER SYSTEM SET read_consistency = 'strong'"))
+                .isEqualTo("ERROR 22023");
+        assertThat(session.query("ALTER SYSTEM SET staleness_bound_ms = 1001")).isEqualTo("ERROR 22023");
+    }
+
+    @Test
+    void commitThatNoCutCoversIsNotAcknowledged() {
+        ScriptedSession session = startCounters(ReadFreshness.INITIAL_LATEST);
+        dropMessages(FeedMessage.GroupReport.class);
+
+        assertThat(session.query(WRITE)).isEqualTo("ERROR 08007");
+        assertThat(session.getErrorMessage()).startsWith("the transaction has committed");
+        assertThat(session.query("SELECT version FROM counters WHERE id = 1")).isEqualTo("1");
+    }
+
+    @Test
+    void readWithoutAConfirmedCutFailsUnlessItsSessionNeedsNone() {
+        ScriptedSession session = startCounters(ReadFreshness.INITIAL_LATEST);
+        dropMessages(ControllerMessage.ConfirmCut.class);
+
+        assertThat(session.query(READ)).isEqualTo("ERROR 55P03");
+        assertThat(session.execute("SET lockstep.read_consistency = 'session'", READ))
+                .isEqualTo("0");
+    }
+
+    @Test
+    void readsNeedNoShard() {
+        ScriptedSession session = startCounters(ReadFreshness.SESSION);
+        session.execute("ALTER SYSTEM SET read_consistency = 'latest'", WRITE);
+        runForSeconds(1);
+        dropMessages(FeedMessage.ConfirmCommits.class);
+
+        assertThat(openSession(1).query(READ)).isEqualTo("1");
+    }
+
+    @Test
+    void switchToLatestCoversWritesThatAreInNoCut() {
+        ScriptedSession session = startCounters(ReadFreshness.SESSION);
+        dropMessages(FeedMessage.GroupReport.class);
+        session.execute(WRITE);
+        openSession(0).execute("ALTER SYSTEM SET read_consistency = 'latest'");
+        runForSeconds(1);
+
+        assertThat(openSession(1).query(READ)).isEqualTo("1");
+    }
+
+    /** The gateway misses the switch, and learns of its commit only after its lease has expired. */
+    @Test
+    void gatewayWithoutALeaseDoesNotAcknowledgeAnUncoveredCommit() {
+        ScriptedSession session = startCounters(ReadFreshness.SESSION);
+        session.execute("BEGIN", WRITE);
+        simulation
+                .network()
+                .setInterceptor((sender, destination, message) -> message instanceof FeedMessage.GroupReport
+                                || (message instanceof FeedMessage
+                                        && (sender.nodeId() == GATEWAY_ID || destination.nodeId() == GATEWAY_ID))
+                        ? null
+                        : message);
+        openSession(0).execute("ALTER SYSTEM SET read_consistency = 'latest'");
+        runForSeconds(5);
+
+        assertThat(session.query("COMMIT")).isEqualTo("ERROR 08007");
+    }
+
+    @Test
+    void leaderWithoutAQuorumConfirmsNoCut() {
+        startCounters(ReadFreshness.INITIAL_LATEST);
+        int leaderId = cluster.findControllerLeaderId();
+        ScriptedSession reader = openSession(leaderId);
+        reader.execute(READ);
+        isolateNode(leaderId);
+
+        assertThat(reader.query(READ)).isEqualTo("ERROR 55P03");
+    }
+
+    @Test
+    void pipelinedReadAfterALockSeesTheWritesOfItsFormerHolder() {
+        ScriptedSession reader = startCounters(ReadFreshness.INITIAL_LATEST);
+        ScriptedSession writer = openSession(0);
+        writer.execute("ALTER SYSTEM SET staleness_bound_ms = 300", "BEGIN", "SELECT pg_advisory_xact_lock(1)");
+        runForSeconds(1);
+        reader.sendQuery(READ + "; SELECT pg_advisory_xact_lock(1); " + READ);
+        runForSeconds(1);
+        writer.execute(WRITE, "COMMIT");
+
+        assertThat(reader.awaitResult()).isEqualTo("1");
+    }
+
+    @Test
+    void automaticBoundIsUsedOnlyWhileReadsDominate() {
+        ScriptedSession session = startCounters(ReadFreshness.INITIAL_LATEST);
+        assertThat(session.queryInt(CURRENT_BOUND)).isZero();
+        for (long endNanos = simulation.nowNanos() + Duration.ofSeconds(2).toNanos();
+                simulation.nowNanos() < endNanos; ) {
+            session.execute(READ);
+        }
+        assertThat(session.queryInt(CURRENT_BOUND)).isPositive();
+        runForSeconds(4);
+        assertThat(session.queryInt(CURRENT_BOUND)).isZero();
+    }
+
+    /** Returns a session on a node that is only a gateway. */
+    private ScriptedSession startCounters(ReadFreshness freshness) {
+        startCluster(
+                4,
+                DEFAULT_SETTINGS.withFreshness(freshness),
+                id -> id == GATEWAY_ID ? List.of(Role.GATEWAY) : List.of(Role.values()));
+        ScriptedSession session = openSession(GATEWAY_ID);
+        session.execute(
+                "CREATE TABLE counters (id bigint PRIMARY KEY, version bigint)",
+                "INSERT INTO counters VALUES (1, 0)",
+                "CREATE MATERIALIZED VIEW versions AS SELECT id, version FROM counters",
+                "CREATE INDEX ON versions (id)");
+        return session;
+    }
+
+    private void dropMessages(Class<?> type) {
+        simulation
+                .network()
+                .setInterceptor((_, _, message) ->
+                        type.isInstance(message instanceof RpcEndpoint.Request request ? request.body() : message)
+                                ? null
+                                : message);
+    }
+}
