@@ -12,14 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the transport of this process knows about its peers. It is evidence, not proof: acting on it may cost time, but
- * must never affect safety. Thread-safe. See journal/design/failover.md.
+ * must never affect safety. Thread-safe. See journal/design/health-model.md.
  */
 public final class PeerHealth {
+    /** A peer's progress may belong to another sender on its node, so it excuses silence only for this long. */
+    static final long MAX_GRACE_NANOS = SECONDS.toNanos(30);
+
     /** Covers a TCP retransmission. */
     private static final long PROGRESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
     /** A peer that is avoided may restart without connecting to this process. By then the controller knows its state. */
-    private static final long REFUSAL_TIMEOUT_NANOS = SECONDS.toNanos(3);
+    private static final long REFUSAL_TIMEOUT_NANOS = PeerState.DOWN.getMinSilenceNanos();
 
     private final Map<Integer, Long> progressNanosByNodeId = new ConcurrentHashMap<>();
     private final Map<Integer, Long> refusalNanosByNodeId = new ConcurrentHashMap<>();
@@ -28,6 +31,18 @@ public final class PeerHealth {
 
     public PeerHealth(LongSupplier clock) {
         this.clock = clock;
+    }
+
+    /**
+     * Judges a peer whose message the caller has awaited for {@code silenceNanos}. One whose process has ended is silent at
+     * once, and one that {@linkplain #isReceivingSlowly makes progress} is only late.
+     */
+    public PeerState assessPeer(int nodeId, long silenceNanos) {
+        PeerState state = PeerState.ofSilence(silenceNanos);
+        if (!state.isSilent()) {
+            return isStopped(nodeId) ? PeerState.SILENT : state;
+        }
+        return silenceNanos < MAX_GRACE_NANOS && isReceivingSlowly(nodeId) ? PeerState.LATE : state;
     }
 
     /** Returns whether the machine of {@code nodeId} has just refused a connection, so that its process has probably ended. */

@@ -9,8 +9,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 public final class SilenceTimer {
     public static final long TICK_NANOS = MILLISECONDS.toNanos(100);
 
-    /** The progress may belong to another sender on the peer's node, so it counts only for this long. */
-    private static final int MAX_GRACE_TICKS = 300;
+    private static final long MAX_GRACE_TICKS = PeerHealth.MAX_GRACE_NANOS / TICK_NANOS;
 
     private final PeerHealth health;
     private long silentTicks;
@@ -33,6 +32,10 @@ public final class SilenceTimer {
     public void recordMessage() {
         silentTicks = 0;
         graceTicks = 0;
+    }
+
+    public PeerState getState() {
+        return PeerState.ofSilence(silentTicks * TICK_NANOS);
     }
 
     public long getSilentTicks() {

@@ -78,7 +78,7 @@ final class ClusterFeed {
         this.buildStatusSource = buildStatusSource;
         this.publisher =
                 new FeedPublisher(endpoint, view.metadata(), view.latestCut(), view::findCut, view::viewBacklog);
-        this.upstream = new Upstream(loop);
+        this.upstream = new Upstream(loop, network.getPeerHealth());
         this.lease = new ServingLease(endpoint, view, upstream);
         this.schemaChangeNanos = loop.nowNanos();
         this.nextCompleteStatusNanos = loop.nowNanos();

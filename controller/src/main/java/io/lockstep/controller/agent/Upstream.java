@@ -1,5 +1,9 @@
 package io.lockstep.controller.agent;
 
+import io.lockstep.runtime.PeerHealth;
+
+import io.lockstep.runtime.PeerState;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -16,16 +20,17 @@ final class Upstream {
     /** Above the age that an idle cluster reaches: one heartbeat interval for each level of the tree. */
     private static final long STALE_NANOS = MILLISECONDS.toNanos(1200);
 
-    private static final long SILENT_NANOS = MILLISECONDS.toNanos(500);
-    static final long DISCONNECTED_NANOS = SECONDS.toNanos(3);
+    static final long DISCONNECTED_NANOS = PeerState.DOWN.getMinSilenceNanos();
 
     private final EventLoop loop;
+    private final PeerHealth peerHealth;
     private Map<Address, Parent> parents = new LinkedHashMap<>();
     private long controllerContactNanos;
     private long directContactNanos;
     private boolean reportsCommits;
 
-    Upstream(EventLoop loop) {
+    Upstream(EventLoop loop, PeerHealth peerHealth) {
+        this.peerHealth = peerHealth;
         this.loop = loop;
         this.controllerContactNanos = loop.nowNanos();
     }
@@ -92,7 +97,7 @@ final class Upstream {
         long nowNanos = loop.nowNanos();
         for (Map.Entry<Address, Parent> entry : parents.entrySet()) {
             Parent parent = entry.getValue();
-            if (nowNanos - parent.lastUpdateNanos < SILENT_NANOS
+            if (!peerHealth.assessPeer(entry.getKey().nodeId(), nowNanos - parent.lastUpdateNanos).isSilent()
                     && nowNanos - parent.controllerContactNanos < STALE_NANOS) {
                 return entry.getKey();
             }

@@ -19,11 +19,8 @@ import java.util.Map;
 
 /** Decides when no node that is down, replaced or removed can still hold a {@link ServingLease} from before a cut. */
 final class LeaseTracker {
-    /** Allows clock rates to differ by a tenth. */
+    /** Allows clock rates to differ by a tenth. With the time until a node is silent, it must stay below the default lockstep.wait_timeout. */
     private static final long EXPIRY_DELAY_NANOS = ServingLease.DURATION_NANOS * 11 / 10;
-
-    /** Three heartbeat intervals. With {@link #EXPIRY_DELAY_NANOS}, it must stay below the default lockstep.wait_timeout. */
-    private static final long SUSPENSION_TIMEOUT_NANOS = MILLISECONDS.toNanos(600);
 
     private record Expiry(long cutNumber, long timeNanos) {}
 
@@ -114,7 +111,7 @@ final class LeaseTracker {
     }
 
     private void updateSuspension(ClusterNode node) {
-        boolean isSilent = nodes.getSilenceNanos(node.nodeId()) > SUSPENSION_TIMEOUT_NANOS;
+        boolean isSilent = nodes.getPeerState(node.nodeId()).isSilent();
         if (isSilent && isSuspensionRequested && node.isLive() && !node.isStopped()) {
             uncommitted.metadata().putNode(node.withLease(node.lease().withSuspended(true)));
         } else if (node.lease().isSuspended() && !isSilent && nodes.getReportedCut(node.nodeId()) >= 0) {

@@ -1,5 +1,7 @@
 package io.lockstep.protocol.shard;
 
+import io.lockstep.runtime.PeerHealth;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.cluster.ClusterView;
@@ -25,6 +27,7 @@ public final class ChangeStreamClient {
     private final ClusterView cluster;
     private final Endpoint endpoint;
     private final EventLoop loop;
+    private final PeerHealth peerHealth;
     private final Runnable onProgress;
     private final Long2ObjectMap<ChangeSubscription> subscriptions = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<Address, List<StreamDemand>> unsentDemands = new LinkedHashMap<>();
@@ -35,6 +38,7 @@ public final class ChangeStreamClient {
     public ChangeStreamClient(NodeRuntime runtime, int lane, ClusterView cluster, Runnable onProgress) {
         this.cluster = cluster;
         this.loop = runtime.loop(lane);
+        this.peerHealth = runtime.network().getPeerHealth();
         this.onProgress = onProgress;
         this.endpoint = runtime.network().bindEphemeral(lane, this::onMessage);
     }
@@ -51,6 +55,10 @@ public final class ChangeStreamClient {
                 loop.nowNanos());
         scheduleTick();
         return subscription;
+    }
+
+    PeerHealth getPeerHealth() {
+        return peerHealth;
     }
 
     void remove(long subscriptionId) {

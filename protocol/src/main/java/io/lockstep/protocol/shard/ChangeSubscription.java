@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * replica when the latest cut proves that the current one has failed to send an entry.
  */
 public final class ChangeSubscription {
-    private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
     private static final int MAX_BACKOFF_SHIFT = 4;
     /** Extends the stall timeout for a large entry: 16 MB per second. */
     private static final long TRANSFER_NANOS_PER_BYTE = 60;
@@ -182,8 +181,7 @@ public final class ChangeSubscription {
                 || getBlockedEntryBytes() > 0) {
             lastProgressNanos = now;
         }
-        long timeoutNanos = STALL_TIMEOUT_NANOS + blockedEntryBytes * TRANSFER_NANOS_PER_BYTE;
-        if (now - lastProgressNanos > timeoutNanos << Math.min(consecutiveStallCount, MAX_BACKOFF_SHIFT)) {
+        if (hasStalled(now)) {
             consecutiveStallCount++;
             failedNodeId = nodeId;
             lastFailoverNanos = now;
@@ -192,6 +190,15 @@ public final class ChangeSubscription {
             lastDemandNanos = now;
             sendDemand(computeByteLimit());
         }
+    }
+
+    /** While no replica has the entry, each waits longer than the last. */
+    private boolean hasStalled(long now) {
+        long silenceNanos = (now - lastProgressNanos) >> Math.min(consecutiveStallCount, MAX_BACKOFF_SHIFT);
+        return silenceNanos > 0
+                && client.getPeerHealth()
+                        .assessPeer(nodeId, silenceNanos - blockedEntryBytes * TRANSFER_NANOS_PER_BYTE)
+                        .isLate();
     }
 
     private long computeByteLimit() {

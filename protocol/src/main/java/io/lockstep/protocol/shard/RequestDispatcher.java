@@ -1,5 +1,7 @@
 package io.lockstep.protocol.shard;
 
+import io.lockstep.runtime.PeerState;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -33,8 +35,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestDispatcher {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(25);
-    private static final long PROBE_AFTER_NANOS = MILLISECONDS.toNanos(200);
-    private static final long LEADER_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+    /** A leader that has not been used for this long is confirmed before the next request. */
+    private static final long ROUTE_VALIDITY_NANOS = SECONDS.toNanos(1);
+
     private static final long RETRANSMIT_NANOS = MILLISECONDS.toNanos(500);
     private static final long MAX_RETRANSMIT_NANOS = SECONDS.toNanos(4);
     /** Longer than an election, so that requests for a leader that has failed are not relayed. */
@@ -163,7 +167,7 @@ final class RequestDispatcher {
             request.createdNanos = now;
             request.sendCount = 0;
             request.isCancelled = false;
-            if ((now - lastContactNanos > LEADER_TIMEOUT_NANOS && getOldest() == null) || isLeaderStopped()) {
+            if ((now - lastContactNanos > ROUTE_VALIDITY_NANOS && getOldest() == null) || assessLeader(0).isSilent()) {
                 // Sending to a node that died meanwhile would turn a certain failure into an unknown outcome.
                 leader = null;
             }
@@ -177,10 +181,13 @@ final class RequestDispatcher {
         }
 
         /** A leader that is reached through a relay may refuse only this node. */
-        private boolean isLeaderStopped() {
-            return leader != null
-                    && peerHealth.isStopped(leader.destination.nodeId())
-                    && !endpoint.hasRelay(leader.destination);
+        private PeerState assessLeader(long silenceNanos) {
+            if (leader == null) {
+                return PeerState.SILENT;
+            }
+            return endpoint.hasRelay(leader.destination)
+                    ? PeerState.ofSilence(silenceNanos)
+                    : peerHealth.assessPeer(leader.destination.nodeId(), silenceNanos);
         }
 
         private void queryLeader(long now) {
@@ -265,7 +272,7 @@ final class RequestDispatcher {
 
         /** Returns whether it is time to find out if the link to a leader that is reached through a relay has returned. */
         private boolean isLinkProbeDue(long now) {
-            return now - nextQueryNanos > LEADER_TIMEOUT_NANOS
+            return now - nextQueryNanos > ROUTE_VALIDITY_NANOS
                     && leader != null
                     && endpoint.hasRelay(leader.destination);
         }
@@ -278,10 +285,11 @@ final class RequestDispatcher {
             tickTask.schedule();
             long oldestAgeNanos = now - oldest.createdNanos;
             long silenceNanos = Math.min(oldestAgeNanos, now - lastContactNanos);
-            if (silenceNanos > LEADER_TIMEOUT_NANOS || isLeaderStopped()) {
+            PeerState leaderState = assessLeader(silenceNanos);
+            if (leaderState.isSilent()) {
                 leader = null;
             }
-            if (leader == null || silenceNanos > PROBE_AFTER_NANOS) {
+            if (leaderState.isLate()) {
                 queryLeader(now);
             }
             if (hasCancellations && leader != null && oldestAgeNanos >= TICK_NANOS) {

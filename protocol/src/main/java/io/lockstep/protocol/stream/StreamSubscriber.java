@@ -1,5 +1,9 @@
 package io.lockstep.protocol.stream;
 
+import io.lockstep.runtime.PeerState;
+
+import io.lockstep.runtime.PeerHealth;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.Service;
@@ -53,6 +57,7 @@ public final class StreamSubscriber {
     private final Map<List<Watermark>, CombinedWatermark> watermarksBySources = new LinkedHashMap<>();
     private final FrameDemands demands = new FrameDemands();
     private long queuedBytes;
+    private final PeerHealth peerHealth;
     private long tickCount;
     private long lastChannelId;
     private int openChannelCount;
@@ -64,6 +69,7 @@ public final class StreamSubscriber {
         this.cluster = cluster;
         endpoint = network.bindEphemeral(lane, this::onMessage);
         metadataAtLastTick = cluster.metadata();
+        peerHealth = network.getPeerHealth();
     }
 
     /**
@@ -134,9 +140,9 @@ public final class StreamSubscriber {
         return cluster.latestCut().number();
     }
 
-    /** Returns how many ticks ago {@code nodeId} last sent a frame of any stream. */
-    long getSilentTicks(int nodeId) {
-        return tickCount - lastFrameTicks.get(nodeId);
+    /** Judges {@code nodeId} by its last frame of any stream. */
+    PeerState assessProducer(int nodeId) {
+        return peerHealth.assessPeer(nodeId, (tickCount - lastFrameTicks.get(nodeId)) * TICK_NANOS);
     }
 
     /** Returns those that follow no watermark. */

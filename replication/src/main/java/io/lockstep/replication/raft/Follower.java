@@ -36,7 +36,7 @@ final class Follower {
 
     boolean hasResponsiveLeader() {
         return leaderId != ReplicatedGroup.NO_LEADER
-                && silence.getSilentTicks() < RaftTiming.RESPONSIVE_TICKS
+                && !silence.getState().isSilent()
                 && !isLeaderStopped();
     }
 

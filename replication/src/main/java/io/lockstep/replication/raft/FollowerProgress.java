@@ -98,7 +98,7 @@ final class FollowerProgress {
     }
 
     boolean isResponsive() {
-        return silentTicks() < RaftTiming.RESPONSIVE_TICKS;
+        return !silence.getState().isSilent();
     }
 
     /** Returns whether the follower could lead, and lags the commit index by at most two ticks. */

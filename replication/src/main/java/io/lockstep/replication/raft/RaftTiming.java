@@ -7,9 +7,6 @@ public final class RaftTiming {
     /** Also the heartbeat interval. */
     public static final long TICK_NANOS = SilenceTimer.TICK_NANOS;
 
-    /** A peer that has been silent for less than this counts as responsive. */
-    static final int RESPONSIVE_TICKS = 7;
-
     /** The silence of a leader after which its first successor campaigns. The other voters wait for a random, longer time. */
     static final int SUCCESSOR_ELECTION_TICKS = 9;
 

@@ -1,5 +1,7 @@
 package io.lockstep.controller.leader.state;
 
+import io.lockstep.runtime.PeerState;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -32,7 +34,6 @@ import org.slf4j.LoggerFactory;
 /** Registers nodes, keeps the latest status of each, and derives their liveness. */
 public final class NodeTracker {
     private static final Logger LOG = LoggerFactory.getLogger(NodeTracker.class);
-    private static final long DOWN_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
     /** Its sessions lose their locks with its registration, and it ends those sessions well within this time. */
     private static final long SIDECAR_TIMEOUT_NANOS = SECONDS.toNanos(60);
@@ -106,6 +107,10 @@ public final class NodeTracker {
     /** Returns the newest progress of each replica on {@code nodeId}. */
     public Stream<ReplicaProgress> listProgress(int nodeId) {
         return getObservation(nodeId).listProgress();
+    }
+
+    public PeerState getPeerState(int nodeId) {
+        return getObservation(nodeId).silence.getState();
     }
 
     public long getSilenceNanos(int nodeId) {
@@ -202,7 +207,7 @@ public final class NodeTracker {
 
         ClusterMetadata current = metadata.current();
         long deadTimeoutNanos =
-                DOWN_TIMEOUT_NANOS + SECONDS.toNanos(current.settings().deadNodeTimeoutSeconds());
+                PeerState.DOWN.getMinSilenceNanos() + SECONDS.toNanos(current.settings().deadNodeTimeoutSeconds());
         for (ClusterNode node : current.nodes().values()) {
             Observation observation = getObservation(node.nodeId());
             observation.silence.tick(node.nodeId());
@@ -313,7 +318,7 @@ public final class NodeTracker {
             if (silenceNanos > deadTimeoutNanos) {
                 return Liveness.DEAD;
             }
-            if (silenceNanos > DOWN_TIMEOUT_NANOS) {
+            if (silence.getState() == PeerState.DOWN) {
                 return previous == Liveness.DEAD ? Liveness.DEAD : Liveness.DOWN;
             }
             if (latest == null) {

@@ -91,6 +91,11 @@ final class ReplicaLink {
                 : averageNanos >> Math.clamp(elapsedNanos / HALF_LIFE_NANOS, 0, Long.SIZE - 1);
     }
 
+    /** Returns for how long the node has answered none of the outstanding reads. */
+    long getSilenceNanos(long nowNanos) {
+        return sentCallCount > 0 ? nowNanos - progressNanos : 0;
+    }
+
     /** Returns whether the node has recently declined a read. */
     boolean isPenalized(long nowNanos) {
         return penaltyEndNanos - nowNanos > 0;

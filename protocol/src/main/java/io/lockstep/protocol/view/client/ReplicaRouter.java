@@ -1,5 +1,7 @@
 package io.lockstep.protocol.view.client;
 
+import io.lockstep.runtime.PeerHealth;
+
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -55,6 +57,7 @@ final class ReplicaRouter {
     final ClusterView cluster;
     final EventLoop loop;
     final TimeoutQueue timeouts;
+    private final PeerHealth peerHealth;
     private final int localNodeId;
     private final Int2ObjectMap<ReplicaLink> linksByNodeId = new Int2ObjectOpenHashMap<>();
     private final Map<Long, Long> lagAcceptanceDeadlines = new HashMap<>();
@@ -63,7 +66,8 @@ final class ReplicaRouter {
     private long stableCut;
     private long stableCutExpiryNanos;
 
-    ReplicaRouter(RpcEndpoint rpc, ClusterView cluster) {
+    ReplicaRouter(RpcEndpoint rpc, ClusterView cluster, PeerHealth peerHealth) {
+        this.peerHealth = peerHealth;
         this.rpc = rpc;
         this.cluster = cluster;
         loop = rpc.endpoint().loop();
@@ -182,7 +186,7 @@ final class ReplicaRouter {
             return 0;
         }
         ClusterNode node = cluster.metadata().nodes().get(link.nodeId);
-        if (node == null || !node.isLive()) {
+        if (node == null || !node.isLive() || peerHealth.assessPeer(link.nodeId, link.getSilenceNanos(nowNanos)).isSilent()) {
             return 3;
         }
         return !node.isResponsive() || link.isPenalized(nowNanos) ? 2 : 1;

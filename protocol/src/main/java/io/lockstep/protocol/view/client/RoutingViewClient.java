@@ -33,7 +33,7 @@ public final class RoutingViewClient implements ViewClient {
         this.lane = lane;
         this.localViews = localViews;
         RpcEndpoint rpc = RpcEndpoint.bindClient(runtime.network(), lane);
-        router = new ReplicaRouter(rpc, cluster);
+        router = new ReplicaRouter(rpc, cluster, runtime.network().getPeerHealth());
         sharedReads = new SharedReads(router);
         pins = new CutPins(rpc.endpoint());
     }
