@@ -1,5 +1,17 @@
 package io.lockstep.controller;
 
+import io.lockstep.simulation.Simulation;
+
+import io.lockstep.simulation.SimulatedNode;
+
+import java.util.HashSet;
+
+import java.util.Set;
+
+import java.util.function.IntToDoubleFunction;
+
+import java.util.function.BiConsumer;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -40,14 +52,12 @@ class SkewTest {
                 6, 12, new ClusterSettings(48, 3, 1, 1, 1, 1, 300), _ -> ControllerCluster.ALL_ROLES));
         List<GroupPlacement> initial = cluster.getMetadata().shards();
         for (List<Integer> slowIds : List.of(List.of(0, 4), List.of(7, 11), List.of(2, 3), List.of(9, 5))) {
-            // Node 5 shares its shards with node 3, which was slow until now and must first prove healthy.
-            int timeoutSeconds = slowIds.contains(5) ? 12 : 2;
-            runAtHalfSpeed(cluster, Duration.ofSeconds(timeoutSeconds), slowIds::contains);
+            runAtHalfSpeed(cluster, Duration.ofSeconds(2), slowIds::contains);
             assertThat(slowIds)
                     .allMatch(nodeId -> cluster.countLedShards(nodeId) <= 2)
                     .doesNotContain(cluster.getLeaderId());
 
-            runAtHalfSpeed(cluster, Duration.ofSeconds(60 - timeoutSeconds), slowIds::contains);
+            runAtHalfSpeed(cluster, Duration.ofSeconds(58), slowIds::contains);
 
             assertThat(listSlowNodeIds(cluster)).containsExactlyInAnyOrderElementsOf(slowIds);
             assertThat(cluster.members.keySet())
@@ -58,6 +68,53 @@ class SkewTest {
         assertThat(cluster.getMetadata().shards())
                 .extracting(GroupPlacement::hostNodeIds)
                 .isEqualTo(Lists.transform(initial, GroupPlacement::hostNodeIds));
+    }
+
+    @Test
+    void leadershipsLeaveTheSlowestOfNoisyMachinesAndNoOthers() {
+        ControllerCluster cluster = new ControllerCluster(
+                9, 12, new ClusterSettings(48, 3, 1, 1, 1, 1, 300), _ -> ControllerCluster.ALL_ROLES);
+        Set<Integer> slowIds = new HashSet<>();
+        for (int nodeId : cluster.members.keySet()) {
+            scheduleStalls(cluster.simulation, nodeId, id -> slowIds.contains(id) ? 0.45 : 0.1);
+        }
+        warmUp(cluster);
+
+        for (List<Integer> nextIds : List.of(List.of(0, 4), List.of(7, 11), List.of(2, 3), List.of(9, 6))) {
+            slowIds.clear();
+            slowIds.addAll(nextIds);
+            cluster.simulation.runFor(Duration.ofSeconds(2));
+            assertThat(slowIds).allMatch(nodeId -> cluster.countLedShards(nodeId) <= 2).doesNotContain(cluster.getLeaderId());
+
+            // By then the nodes that were slow before have recovered.
+            cluster.simulation.runFor(Duration.ofSeconds(33));
+            for (int second = 35; second < 60; second++) {
+                cluster.simulation.runFor(Duration.ofSeconds(1));
+                assertThat(cluster.getMetadata().nodes().values())
+                        .allMatch(node -> slowIds.contains(node.nodeId()) ? node.capacityPercent() <= 25 : node.capacityPercent() == 100);
+            }
+        }
+    }
+
+    @Test
+    void stalledLeaderOfDedicatedControllersHandsOver() {
+        ControllerCluster cluster = startDedicatedNodes();
+        int stalledId = cluster.getLeaderId();
+
+        runAtHalfSpeed(cluster, Duration.ofSeconds(2), nodeId -> nodeId == stalledId);
+
+        assertThat(cluster.getLeaderId()).isNotEqualTo(stalledId);
+    }
+
+    @Test
+    void stallsOfAllMachinesMakeNoNodeSlow() {
+        ControllerCluster cluster = warmUp(new ControllerCluster(10, 6));
+        cluster.members.keySet().forEach(nodeId -> scheduleStalls(cluster.simulation, nodeId, _ -> 0.45));
+
+        for (int second = 0; second < 120; second++) {
+            cluster.simulation.runFor(Duration.ofSeconds(1));
+            assertThat(listSlowNodeIds(cluster)).isEmpty();
+        }
     }
 
     @Test
@@ -83,11 +140,11 @@ class SkewTest {
     void nodeKeepsTheLeadershipsThatItCanCarryAndRarelyTriesMore() {
         ControllerCluster cluster = warmUp(new ControllerCluster(7, 3));
         IntPredicate isOverloaded = nodeId -> nodeId == 1 && cluster.countLedShards(1) > 2;
-        runAtHalfSpeed(cluster, Duration.ofMinutes(5), isOverloaded);
+        runOverloaded(cluster, Duration.ofMinutes(5), isOverloaded);
 
         Multiset<Integer> secondsByLeaderCount = HashMultiset.create();
         for (int second = 0; second < 600; second++) {
-            runAtHalfSpeed(cluster, Duration.ofSeconds(1), isOverloaded);
+            runOverloaded(cluster, Duration.ofSeconds(1), isOverloaded);
             secondsByLeaderCount.add(cluster.countLedShards(1));
         }
 
@@ -206,22 +263,42 @@ class SkewTest {
                 .viewNodeIds();
     }
 
-    /** For 10 s, the nodes run for only 7 of every 37 ms. */
+    /** For 10 s, the event loops of the nodes are free for only 7 of every 37 ms. */
     private static void runWithSlowNodes(ControllerCluster cluster, List<Integer> nodeIds) {
         for (int i = 0; i < 270; i++) {
-            nodeIds.forEach(nodeId -> cluster.simulation.node(nodeId).pauseFor(Duration.ofMillis(30)));
+            nodeIds.forEach(nodeId -> cluster.simulation.node(nodeId).occupyLoopsFor(Duration.ofMillis(30)));
             cluster.simulation.runFor(Duration.ofMillis(37));
         }
     }
 
     /** Pauses the selected nodes for 50 of every 100 ms, as a CPU quota does. */
     private static void runAtHalfSpeed(ControllerCluster cluster, Duration duration, IntPredicate isSelected) {
+        runWithDelays(cluster, duration, isSelected, SimulatedNode::pauseFor);
+    }
+
+    private static void runOverloaded(ControllerCluster cluster, Duration duration, IntPredicate isSelected) {
+        runWithDelays(cluster, duration, isSelected, SimulatedNode::occupyLoopsFor);
+    }
+
+    private static void runWithDelays(
+            ControllerCluster cluster, Duration duration, IntPredicate isSelected, BiConsumer<SimulatedNode, Duration> delay) {
         for (long millis = 0; millis < duration.toMillis(); millis += 100) {
             cluster.members.keySet().stream()
                     .filter(isSelected::test)
-                    .forEach(nodeId -> cluster.simulation.node(nodeId).pauseFor(Duration.ofMillis(50)));
+                    .forEach(nodeId -> delay.accept(cluster.simulation.node(nodeId), Duration.ofMillis(50)));
             cluster.simulation.runFor(Duration.ofMillis(100));
         }
+    }
+
+    /** Pauses the node for 5 ms at a time on average, as a hypervisor does. */
+    private static void scheduleStalls(Simulation simulation, int nodeId, IntToDoubleFunction stallShares) {
+        double share = stallShares.applyAsDouble(nodeId);
+        long runNanos = Math.round(simulation.random().nextExponential() * 5e6 * (1 - share) / share);
+        long stallNanos = Math.round(simulation.random().nextExponential() * 5e6);
+        simulation.schedule(runNanos, () -> {
+            simulation.node(nodeId).pauseFor(Duration.ofNanos(stallNanos));
+            simulation.schedule(stallNanos, () -> scheduleStalls(simulation, nodeId, stallShares));
+        });
     }
 
     private static List<Integer> listSlowNodeIds(ControllerCluster cluster) {

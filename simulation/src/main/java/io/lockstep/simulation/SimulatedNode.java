@@ -142,6 +142,14 @@ public final class SimulatedNode {
         }
     }
 
+    /** Delays every event loop, as work does. Unlike a pause, this is no stall of the process. */
+    public void occupyLoopsFor(Duration duration) {
+        for (int lane = 0; process != null && lane < process.loopCount(); lane++) {
+            process.loop(lane).pause();
+            simulation.schedule(duration.toNanos(), process.loop(lane)::resume);
+        }
+    }
+
     /** Makes the disk slow or full, or fails its next sync, at random. */
     public void injectDiskFault() {
         switch (simulation.random().nextInt(3)) {

@@ -261,15 +261,15 @@ public final class ClusterMember {
         Gauge.builder("lockstep.view.lag.seconds", reporter::computeViewLagSeconds)
                 .register(runtime.metrics());
 
-        LoopDelayProbe loopDelay = new LoopDelayProbe(runtime, endpoint.loop());
-        Gauge.builder("lockstep.loop.delay.seconds", () -> loopDelay.getAverageNanos() / 1e9)
+        SpeedProbe speed = new SpeedProbe(runtime, endpoint.loop());
+        Gauge.builder("lockstep.loop.delay.seconds", () -> speed.getLoopDelayNanos() / 1e9)
                 .register(runtime.metrics());
         ClusterFeed feed = new ClusterFeed(
                 endpoint,
                 runtime,
                 view,
-                () -> reporter.createCompleteStatus(incarnation, loopDelay.getAverageNanos()),
-                buildingIds -> reporter.createBuildStatus(incarnation, loopDelay.getAverageNanos(), buildingIds));
+                () -> reporter.createCompleteStatus(incarnation, speed),
+                buildingIds -> reporter.createBuildStatus(incarnation, speed, buildingIds));
         feed.onUpdate(sender, update);
         session = new Session(view, feed, reporter);
         saveIdentity();

@@ -118,7 +118,7 @@ final class NodeReporter implements StatusReporter {
         return caughtUpConditions.stream().allMatch(BooleanSupplier::getAsBoolean);
     }
 
-    NodeStatus createCompleteStatus(long incarnation, long loopDelayNanos) {
+    NodeStatus createCompleteStatus(long incarnation, SpeedProbe speed) {
         catchUp.update(
                 loop.nowNanos(),
                 view.isConnected(),
@@ -130,14 +130,14 @@ final class NodeReporter implements StatusReporter {
                         .orElse(Long.MAX_VALUE),
                 () -> view.computeLagMicros(
                         Math.min(findOldestAppliedCut(Role.PROJECTOR), findOldestAppliedCut(Role.VIEW))));
-        return createStatus(incarnation, loopDelayNanos, /* isComplete= */ true, this::listProgress);
+        return createStatus(incarnation, speed, /* isComplete= */ true, this::listProgress);
     }
 
     /** Returns a status with only what a schema change waits for. */
-    NodeStatus createBuildStatus(long incarnation, long loopDelayNanos, Set<Long> buildingIds) {
+    NodeStatus createBuildStatus(long incarnation, SpeedProbe speed, Set<Long> buildingIds) {
         return createStatus(
                 incarnation,
-                loopDelayNanos,
+                speed,
                 /* isComplete= */ false,
                 () -> buildingIds.isEmpty()
                         ? List.of()
@@ -147,7 +147,7 @@ final class NodeReporter implements StatusReporter {
     }
 
     private NodeStatus createStatus(
-            long incarnation, long loopDelayNanos, boolean isComplete, Supplier<List<ReplicaProgress>> replicas) {
+            long incarnation, SpeedProbe speed, boolean isComplete, Supplier<List<ReplicaProgress>> replicas) {
         long cutNumber = view.latestCut().number();
         if (cutNumber != reportedCutNumber) {
             reportedCutNumber = cutNumber;
@@ -161,11 +161,12 @@ final class NodeReporter implements StatusReporter {
                 cutNumber,
                 isComplete,
                 replicas.get(),
-                loopDelayNanos,
+                speed.getLoopDelayNanos(),
                 replicationHosts.stream().anyMatch(ReplicationHost::isDiskImpaired),
                 unstoredCutCounter.getAsLong(),
                 view.isLeaseReleased(),
-                (loop.nowNanos() - cutReportNanos) / 1_000_000);
+                (loop.nowNanos() - cutReportNanos) / 1_000_000,
+ speed.getStallPercent());
     }
 
     /** Returns the age of the oldest cut that a local replica of an active view has not applied. Thread-safe. */

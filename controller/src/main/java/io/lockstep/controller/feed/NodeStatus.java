@@ -15,6 +15,7 @@ import java.util.List;
  * @param unstoredCutCount how many cuts up to {@code cutNumber} may have a catalog that this shard node is still storing
  * @param isLeaseReleased whether the process is shutting down, and will never hold or grant a lease again
  * @param cutAgeMillis the time since the first status with this {@code cutNumber}
+ * @param stallPercent the share of the last second in which the process could not run
  */
 public record NodeStatus(
         int nodeId,
@@ -28,4 +29,5 @@ public record NodeStatus(
         boolean isDiskImpaired,
         long unstoredCutCount,
         boolean isLeaseReleased,
-        long cutAgeMillis) {}
+        long cutAgeMillis,
+ int stallPercent) {}

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Searches for the share of its normal work that one node can carry. A node looks healthy once its work has left, so that
- * cannot be measured directly: the share falls while the node is overloaded, and rises in steps while it is not.
+ * Searches for the share of its normal work that one node can carry. A node looks healthy once its work has left, so the share
+ * falls while the node is overloaded, and rises in steps while it is not. Faults that show without load give it an upper limit.
  */
 final class CapacityEstimate {
     private static final int STEP_PERCENT = 25;
@@ -27,9 +27,7 @@ final class CapacityEstimate {
         UNCLEAR,
         OVERLOADED,
         /** So overloaded that the last decrease cannot have been enough. */
-        SEVERELY_OVERLOADED,
-        /** Less work would not help. */
-        FAILING
+        SEVERELY_OVERLOADED
     }
 
     private int percent;
@@ -42,12 +40,15 @@ final class CapacityEstimate {
         this.percent = percent;
     }
 
-    /** Takes the node's condition over the last {@code elapsedNanos}, and returns its share in percent. */
-    int update(Condition condition, long elapsedNanos) {
+    /** Takes the node's condition over the last {@code elapsedNanos} and its current limit, and returns its share in percent. */
+    int update(Condition condition, int limitPercent, long elapsedNanos) {
         nanosSinceDecrease += elapsedNanos;
-        healthyNanos = condition == Condition.HEALTHY ? healthyNanos + elapsedNanos : 0;
-        if (condition == Condition.FAILING) {
-            decreaseTo(0);
+        boolean mayIncrease = condition == Condition.HEALTHY && limitPercent >= Math.min(100, percent + STEP_PERCENT);
+        healthyNanos = mayIncrease ? healthyNanos + elapsedNanos : 0;
+        // Rounding to the nearest step keeps a share whose limit varies slightly, since an increase needs the whole step.
+        int roundedLimitPercent = (limitPercent + STEP_PERCENT / 2) / STEP_PERCENT * STEP_PERCENT;
+        if (roundedLimitPercent < percent) {
+            decreaseTo(roundedLimitPercent);
         } else if (needsDecrease(condition)) {
             // A relapse returns to the share that the node has just carried.
             decreaseTo(
@@ -69,7 +70,7 @@ final class CapacityEstimate {
     private boolean needsDecrease(Condition condition) {
         boolean hasSettled = nanosSinceDecrease >= SETTLE_NANOS;
         return condition == Condition.SEVERELY_OVERLOADED
-                ? hasSettled || increaseDelayNanos == MIN_INCREASE_DELAY_NANOS
+                ? hasSettled || (increaseDelayNanos == MIN_INCREASE_DELAY_NANOS && nanosSinceDecrease >= SETTLE_NANOS / 4)
                 : hasSettled && condition == Condition.OVERLOADED;
     }
 

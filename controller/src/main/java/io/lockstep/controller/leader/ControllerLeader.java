@@ -265,13 +265,15 @@ public final class ControllerLeader {
         nodes.updateLiveness();
         leases.update();
         confirmations.update();
+        if (capacities.updateNodes(TICK_NANOS)) {
+            groups.updatePlacement();
+        }
         advanceCommands();
         freshCuts.answerExpiredRequests();
         uncommitted.schedule(TICK_NANOS, this::tick);
     }
 
     private void runMaintenance() {
-        capacities.updateNodes(MAINTENANCE_INTERVAL_NANOS);
         groups.updatePlacement();
         nodes.removeEndedSidecars();
         contactSilentNodes();
