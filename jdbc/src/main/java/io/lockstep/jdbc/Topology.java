@@ -1,5 +1,7 @@
 package io.lockstep.jdbc;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableSet;
@@ -29,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 /** The node addresses, node health and statement routes of one cluster, as learned through SQL. Thread-safe. */
 final class Topology {
     private static final Duration MAX_AGE = Duration.ofSeconds(5);
+
+    /** A busy client follows leaders sooner. The statement count bounds the share of its statements that wait for a refresh. */
+    private static final Duration MIN_AGE = Duration.ofMillis(500);
+
+    private static final int MIN_STATEMENTS_PER_EARLY_REFRESH = 500;
     private static final int MAX_ROUTES = 4096;
     private static final Duration MAX_DEADLOCK_AGE = Duration.ofMinutes(10);
 
@@ -41,6 +48,8 @@ final class Topology {
             CacheBuilder.newBuilder().expireAfterWrite(MAX_AGE).build();
     private final Map<HostAndPort, NodeLatency> latencies = new ConcurrentHashMap<>();
     private volatile Map<Integer, HostAndPort> addressesByNodeId = Map.of();
+    private volatile List<Integer> leaderIds = List.of();
+    private final AtomicInteger statementsSinceFetch = new AtomicInteger();
     private volatile long nodesFetchedNanos = System.nanoTime() - MAX_AGE.toNanos();
 
     private volatile long batchDeadlockNanos = System.nanoTime() - MAX_DEADLOCK_AGE.toNanos();
@@ -128,20 +137,37 @@ final class Topology {
         }
     }
 
-    /** Fetches outdated addresses, through a connection that is not in a transaction, and starts none. */
+    /** Fetches outdated addresses and leaders, through a connection that is not in a transaction, and starts none. */
     void refreshAddresses(Connection connection) throws SQLException {
-        if (System.nanoTime() - nodesFetchedNanos < MAX_AGE.toNanos()) {
+        Duration maxAge = statementsSinceFetch.incrementAndGet() < MIN_STATEMENTS_PER_EARLY_REFRESH ? MAX_AGE : MIN_AGE;
+        if (System.nanoTime() - nodesFetchedNanos < maxAge.toNanos()) {
             return;
         }
+        statementsSinceFetch.set(0);
         nodesFetchedNanos = System.nanoTime();
         boolean wasAutoCommit = connection.getAutoCommit();
         connection.setAutoCommit(true);
         try (Statement statement = connection.createStatement()) {
             addressesByNodeId = fetchAddresses(statement);
             latencies.keySet().retainAll(new HashSet<>(addressesByNodeId.values()));
+            discardRoutesIfLeadersChanged(statement);
         } finally {
             connection.setAutoCommit(wasAutoCommit);
         }
+    }
+
+    private void discardRoutesIfLeadersChanged(Statement statement) throws SQLException {
+        List<Integer> fetchedIds = new ArrayList<>();
+        try (ResultSet shards =
+                statement.executeQuery("SELECT coalesce(leader_node_id, -1) FROM lockstep.shards ORDER BY shard_id")) {
+            while (shards.next()) {
+                fetchedIds.add(shards.getInt(1));
+            }
+        }
+        if (!leaderIds.isEmpty() && !leaderIds.equals(fetchedIds)) {
+            routesBySql.asMap().values().removeIf(route -> route.isPresent() && !route.get().readsView());
+        }
+        leaderIds = fetchedIds;
     }
 
     private static Map<Integer, HostAndPort> fetchAddresses(Statement statement) throws SQLException {

@@ -8,14 +8,16 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.locks.LockSupport;
 
-/** Fetches the {@link Routes} in the background, as often as the routing JDBC driver does. */
+/** Fetches the {@link Routes} in the background. */
 final class RouteTracker implements Closeable {
-    private static final int REFRESH_INTERVAL_MILLIS = 5000;
+    private static final int NETWORK_TIMEOUT_MILLIS = 5000;
 
+    private final int refreshMillis;
     private final Thread thread;
     private volatile Routes routes;
 
-    RouteTracker(DatabaseUrl url, int firstHostIndex) throws SQLException {
+    RouteTracker(DatabaseUrl url, int firstHostIndex, int refreshMillis) throws SQLException {
+        this.refreshMillis = refreshMillis;
         try (Connection connection = url.connect(firstHostIndex)) {
             routes = Routes.fetch(connection);
         }
@@ -34,7 +36,7 @@ final class RouteTracker implements Closeable {
     private void refreshRoutes(DatabaseUrl url, int firstHostIndex) {
         for (int hostIndex = firstHostIndex; awaitNextRefresh(); hostIndex++) {
             try (Connection connection = url.connect(hostIndex)) {
-                connection.setNetworkTimeout(Runnable::run, REFRESH_INTERVAL_MILLIS);
+                connection.setNetworkTimeout(Runnable::run, NETWORK_TIMEOUT_MILLIS);
                 do {
                     Routes fetched = Routes.fetch(connection);
                     if (!fetched.equals(routes)) {
@@ -47,8 +49,8 @@ final class RouteTracker implements Closeable {
         }
     }
 
-    private static boolean awaitNextRefresh() {
-        LockSupport.parkNanos(MILLISECONDS.toNanos(REFRESH_INTERVAL_MILLIS));
+    private boolean awaitNextRefresh() {
+        LockSupport.parkNanos(MILLISECONDS.toNanos(refreshMillis));
         return !Thread.currentThread().isInterrupted();
     }
 }

@@ -88,6 +88,12 @@ public final class RunOptions {
             description = "Send each read to a replica of its view partition and each write to its shard's leader.")
     boolean routesRequests;
 
+    @Option(
+            names = "--route-refresh-ms",
+            paramLabel = "MS",
+            description = "With --route, fetch the leaders and replicas this often. A busy JDBC driver does every 500 ms.")
+    int routeRefreshMillis = 5000;
+
     @Option(names = "--uniform-keys", description = "Draw customers and products uniformly instead of by Zipf's law.")
     boolean hasUniformKeys;
 
@@ -133,6 +139,7 @@ public final class RunOptions {
         checkArgument(
                 Ints.min(durationSeconds, windowSeconds, threadCount, readConnectionCount, writeConnectionCount) > 0,
                 "--duration, --window, --threads, --connections and --write-connections must be positive");
+        checkArgument(routeRefreshMillis > 0, "--route-refresh-ms must be positive, not %s", routeRefreshMillis);
         checkArgument(depth > 0 && depth <= MAX_DEPTH, "--depth must be between 1 and %s, not %s", MAX_DEPTH, depth);
     }
 }
