@@ -20,6 +20,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [A node's return under load](design/node-return.md)
 - [Slow machines](design/stragglers.md): its detector is **superseded** by [failover](design/failover.md)
 - [Failover, stalled disks and capacity](design/failover.md)
+- [One health model](design/health-model.md): shared timeouts, and stalls as a measure of capacity
 - [Placement that rests](design/placement.md)
 - [Failed fsyncs, damaged files and full disks](design/disk-failures.md)
 - [A cut-off node answered from an old schema](design/serving-lease.md)

@@ -1,17 +1,5 @@
 package io.lockstep.controller;
 
-import io.lockstep.simulation.Simulation;
-
-import io.lockstep.simulation.SimulatedNode;
-
-import java.util.HashSet;
-
-import java.util.Set;
-
-import java.util.function.IntToDoubleFunction;
-
-import java.util.function.BiConsumer;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -24,10 +12,16 @@ import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.simulation.SimulatedNode;
+import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.plan.Plans;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
 
 class SkewTest {
@@ -84,14 +78,18 @@ class SkewTest {
             slowIds.clear();
             slowIds.addAll(nextIds);
             cluster.simulation.runFor(Duration.ofSeconds(2));
-            assertThat(slowIds).allMatch(nodeId -> cluster.countLedShards(nodeId) <= 2).doesNotContain(cluster.getLeaderId());
+            assertThat(slowIds)
+                    .allMatch(nodeId -> cluster.countLedShards(nodeId) <= 2)
+                    .doesNotContain(cluster.getLeaderId());
 
             // By then the nodes that were slow before have recovered.
             cluster.simulation.runFor(Duration.ofSeconds(33));
             for (int second = 35; second < 60; second++) {
                 cluster.simulation.runFor(Duration.ofSeconds(1));
                 assertThat(cluster.getMetadata().nodes().values())
-                        .allMatch(node -> slowIds.contains(node.nodeId()) ? node.capacityPercent() <= 25 : node.capacityPercent() == 100);
+                        .allMatch(node -> slowIds.contains(node.nodeId())
+                                ? node.capacityPercent() <= 25
+                                : node.capacityPercent() == 100);
             }
         }
     }
@@ -281,7 +279,10 @@ class SkewTest {
     }
 
     private static void runWithDelays(
-            ControllerCluster cluster, Duration duration, IntPredicate isSelected, BiConsumer<SimulatedNode, Duration> delay) {
+            ControllerCluster cluster,
+            Duration duration,
+            IntPredicate isSelected,
+            BiConsumer<SimulatedNode, Duration> delay) {
         for (long millis = 0; millis < duration.toMillis(); millis += 100) {
             cluster.members.keySet().stream()
                     .filter(isSelected::test)

@@ -1,7 +1,5 @@
 package io.lockstep.jdbc;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableSet;
@@ -26,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The node addresses, node health and statement routes of one cluster, as learned through SQL. Thread-safe. */
@@ -165,7 +164,10 @@ final class Topology {
             }
         }
         if (!leaderIds.isEmpty() && !leaderIds.equals(fetchedIds)) {
-            routesBySql.asMap().values().removeIf(route -> route.isPresent() && !route.get().readsView());
+            routesBySql
+                    .asMap()
+                    .values()
+                    .removeIf(route -> route.isPresent() && !route.get().readsView());
         }
         leaderIds = fetchedIds;
     }

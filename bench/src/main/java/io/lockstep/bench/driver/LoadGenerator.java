@@ -40,7 +40,8 @@ public final class LoadGenerator implements Closeable {
             throws InterruptedException, ExecutionException, SQLException {
         options.validate();
         this.options = options;
-        this.routes = options.routesRequests ? new RouteTracker(url, options.processIndex, options.routeRefreshMillis) : null;
+        this.routes =
+                options.routesRequests ? new RouteTracker(url, options.processIndex, options.routeRefreshMillis) : null;
         int firstIndex = options.processIndex * options.threadCount;
         for (Future<ClientThread> client : IntStream.range(firstIndex, firstIndex + options.threadCount)
                 .mapToObj(index -> executor.submit(() -> new ClientThread(url, routes, scale, options, index)))

@@ -91,7 +91,8 @@ public final class RunOptions {
     @Option(
             names = "--route-refresh-ms",
             paramLabel = "MS",
-            description = "With --route, fetch the leaders and replicas this often. A busy JDBC driver does every 500 ms.")
+            description =
+                    "With --route, fetch the leaders and replicas this often. A busy JDBC driver does every 500 ms.")
     int routeRefreshMillis = 5000;
 
     @Option(names = "--uniform-keys", description = "Draw customers and products uniformly instead of by Zipf's law.")

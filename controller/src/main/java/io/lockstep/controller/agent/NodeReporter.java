@@ -166,7 +166,7 @@ final class NodeReporter implements StatusReporter {
                 unstoredCutCounter.getAsLong(),
                 view.isLeaseReleased(),
                 (loop.nowNanos() - cutReportNanos) / 1_000_000,
- speed.getStallPercent());
+                speed.getStallPercent());
     }
 
     /** Returns the age of the oldest cut that a local replica of an active view has not applied. Thread-safe. */

@@ -1,14 +1,11 @@
 package io.lockstep.controller.agent;
 
-import io.lockstep.runtime.PeerHealth;
-
-import io.lockstep.runtime.PeerState;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.PeerHealth;
+import io.lockstep.runtime.PeerState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +94,9 @@ final class Upstream {
         long nowNanos = loop.nowNanos();
         for (Map.Entry<Address, Parent> entry : parents.entrySet()) {
             Parent parent = entry.getValue();
-            if (!peerHealth.assessPeer(entry.getKey().nodeId(), nowNanos - parent.lastUpdateNanos).isSilent()
+            if (!peerHealth
+                            .assessPeer(entry.getKey().nodeId(), nowNanos - parent.lastUpdateNanos)
+                            .isSilent()
                     && nowNanos - parent.controllerContactNanos < STALE_NANOS) {
                 return entry.getKey();
             }

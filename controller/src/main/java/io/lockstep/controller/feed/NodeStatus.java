@@ -30,4 +30,4 @@ public record NodeStatus(
         long unstoredCutCount,
         boolean isLeaseReleased,
         long cutAgeMillis,
- int stallPercent) {}
+        int stallPercent) {}

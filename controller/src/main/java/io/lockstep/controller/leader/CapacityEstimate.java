@@ -45,7 +45,8 @@ final class CapacityEstimate {
         nanosSinceDecrease += elapsedNanos;
         boolean mayIncrease = condition == Condition.HEALTHY && limitPercent >= Math.min(100, percent + STEP_PERCENT);
         healthyNanos = mayIncrease ? healthyNanos + elapsedNanos : 0;
-        // Rounding to the nearest step keeps a share whose limit varies slightly, since an increase needs the whole step.
+        // Rounding to the nearest step keeps a share whose limit varies slightly, since an increase needs the whole
+        // step.
         int roundedLimitPercent = (limitPercent + STEP_PERCENT / 2) / STEP_PERCENT * STEP_PERCENT;
         if (roundedLimitPercent < percent) {
             decreaseTo(roundedLimitPercent);
@@ -70,7 +71,8 @@ final class CapacityEstimate {
     private boolean needsDecrease(Condition condition) {
         boolean hasSettled = nanosSinceDecrease >= SETTLE_NANOS;
         return condition == Condition.SEVERELY_OVERLOADED
-                ? hasSettled || (increaseDelayNanos == MIN_INCREASE_DELAY_NANOS && nanosSinceDecrease >= SETTLE_NANOS / 4)
+                ? hasSettled
+                        || (increaseDelayNanos == MIN_INCREASE_DELAY_NANOS && nanosSinceDecrease >= SETTLE_NANOS / 4)
                 : hasSettled && condition == Condition.OVERLOADED;
     }
 

@@ -1,28 +1,22 @@
 package io.lockstep.controller.leader;
 
-import com.google.common.collect.Multimaps;
-
-import java.util.ArrayList;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.Sets;
+import com.google.common.collect.Multimaps;
 import io.lockstep.controller.feed.NodeStatus;
 import io.lockstep.controller.leader.CapacityEstimate.Condition;
 import io.lockstep.controller.leader.state.MetadataEditor;
 import io.lockstep.controller.leader.state.NodeTracker;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Role;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -92,7 +86,8 @@ final class CapacityMonitor {
                 .sorted()
                 .toArray();
         boolean hasChanged = false;
-        for (List<ClusterNode> peers : Multimaps.asMap(Multimaps.index(measured, CapacityMonitor::listComparedRoles)).values()) {
+        for (List<ClusterNode> peers : Multimaps.asMap(Multimaps.index(measured, CapacityMonitor::listComparedRoles))
+                .values()) {
             hasChanged |= compareNodes(peers, stallPercents[(stallPercents.length - 1) / 2], elapsedNanos);
         }
         return hasChanged;
@@ -116,7 +111,9 @@ final class CapacityMonitor {
             int percent = estimatesByNodeId
                     .computeIfAbsent(node.nodeId(), _ -> new CapacityEstimate(node.capacityPercent()))
                     .update(
-                            reference.isDiskImpaired() ? Condition.UNCLEAR : assessDelay(node, reference.loopDelayNanos()),
+                            reference.isDiskImpaired()
+                                    ? Condition.UNCLEAR
+                                    : assessDelay(node, reference.loopDelayNanos()),
                             hasBadDisk ? 0 : computeLimitPercent(status.stallPercent(), medianStallPercent),
                             elapsedNanos);
             if (percent != node.capacityPercent()) {

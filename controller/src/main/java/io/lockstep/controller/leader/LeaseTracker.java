@@ -1,7 +1,6 @@
 package io.lockstep.controller.leader;
 
 import static java.util.Objects.requireNonNullElseGet;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.controller.agent.ServingLease;
 import io.lockstep.controller.leader.state.NodeTracker;

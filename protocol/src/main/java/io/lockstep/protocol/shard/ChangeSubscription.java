@@ -1,6 +1,5 @@
 package io.lockstep.protocol.shard;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.cluster.ClusterView;

@@ -1,7 +1,5 @@
 package io.lockstep.protocol.shard;
 
-import io.lockstep.runtime.PeerState;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -15,6 +13,7 @@ import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.PeerHealth;
+import io.lockstep.runtime.PeerState;
 import io.lockstep.runtime.async.CoalescingTask;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
@@ -167,7 +166,8 @@ final class RequestDispatcher {
             request.createdNanos = now;
             request.sendCount = 0;
             request.isCancelled = false;
-            if ((now - lastContactNanos > ROUTE_VALIDITY_NANOS && getOldest() == null) || assessLeader(0).isSilent()) {
+            if ((now - lastContactNanos > ROUTE_VALIDITY_NANOS && getOldest() == null)
+                    || assessLeader(0).isSilent()) {
                 // Sending to a node that died meanwhile would turn a certain failure into an unknown outcome.
                 leader = null;
             }

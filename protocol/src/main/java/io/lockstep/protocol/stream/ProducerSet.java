@@ -271,7 +271,8 @@ final class ProducerSet {
     /** A producer that still sends other streams is busy rather than lost, and probes would only add to its load. */
     private int getStallTimeoutTicks() {
         for (ProducerChannel channel : channels) {
-            if (channel.hasDelivered() && !subscriber.assessProducer(channel.nodeId).isLate()) {
+            if (channel.hasDelivered()
+                    && !subscriber.assessProducer(channel.nodeId).isLate()) {
                 return BUSY_PROBE_TICKS;
             }
         }

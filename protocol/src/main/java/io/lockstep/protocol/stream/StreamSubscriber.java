@@ -1,9 +1,5 @@
 package io.lockstep.protocol.stream;
 
-import io.lockstep.runtime.PeerState;
-
-import io.lockstep.runtime.PeerHealth;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.Service;
@@ -13,6 +9,8 @@ import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.Network;
+import io.lockstep.runtime.PeerHealth;
+import io.lockstep.runtime.PeerState;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;

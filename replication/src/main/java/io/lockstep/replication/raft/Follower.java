@@ -35,9 +35,7 @@ final class Follower {
     }
 
     boolean hasResponsiveLeader() {
-        return leaderId != ReplicatedGroup.NO_LEADER
-                && !silence.getState().isSilent()
-                && !isLeaderStopped();
+        return leaderId != ReplicatedGroup.NO_LEADER && !silence.getState().isSilent() && !isLeaderStopped();
     }
 
     boolean isLeaderStopped() {

@@ -1,7 +1,5 @@
 package io.lockstep.controller.leader.state;
 
-import io.lockstep.runtime.PeerState;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -16,6 +14,7 @@ import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.PeerAdmission;
 import io.lockstep.runtime.PeerHealth;
+import io.lockstep.runtime.PeerState;
 import io.lockstep.runtime.SilenceTimer;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -206,8 +205,8 @@ public final class NodeTracker {
     public void updateLiveness() {
 
         ClusterMetadata current = metadata.current();
-        long deadTimeoutNanos =
-                PeerState.DOWN.getMinSilenceNanos() + SECONDS.toNanos(current.settings().deadNodeTimeoutSeconds());
+        long deadTimeoutNanos = PeerState.DOWN.getMinSilenceNanos()
+                + SECONDS.toNanos(current.settings().deadNodeTimeoutSeconds());
         for (ClusterNode node : current.nodes().values()) {
             Observation observation = getObservation(node.nodeId());
             observation.silence.tick(node.nodeId());

@@ -1,7 +1,5 @@
 package io.lockstep.protocol.view.client;
 
-import io.lockstep.runtime.PeerHealth;
-
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -12,6 +10,7 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.PeerHealth;
 import io.lockstep.runtime.async.TimeoutQueue;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -186,7 +185,11 @@ final class ReplicaRouter {
             return 0;
         }
         ClusterNode node = cluster.metadata().nodes().get(link.nodeId);
-        if (node == null || !node.isLive() || peerHealth.assessPeer(link.nodeId, link.getSilenceNanos(nowNanos)).isSilent()) {
+        if (node == null
+                || !node.isLive()
+                || peerHealth
+                        .assessPeer(link.nodeId, link.getSilenceNanos(nowNanos))
+                        .isSilent()) {
             return 3;
         }
         return !node.isResponsive() || link.isPenalized(nowNanos) ? 2 : 1;
