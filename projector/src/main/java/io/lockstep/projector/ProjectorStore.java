@@ -81,6 +81,17 @@ final class ProjectorStore implements StateStore {
     }
 
     @Override
+    public boolean recordDeletedValues(long byteCount) {
+        StateStore store = delegate;
+        return store != null && store.recordDeletedValues(byteCount);
+    }
+
+    @Override
+    public void reclaimDeletedValues() {
+        getDelegate().reclaimDeletedValues();
+    }
+
+    @Override
     public void close() {
         StateStore closed = delegate;
         delegate = null;

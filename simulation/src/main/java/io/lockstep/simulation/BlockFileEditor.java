@@ -48,9 +48,7 @@ public final class BlockFileEditor {
             int endOffset = entry.endOffset();
             int checksumOffset = endOffset - Integer.BYTES;
             byte[] block = Arrays.copyOfRange(content.array(), startOffset, checksumOffset);
-            byte[] edited = entry.uncompressedLength() == 0
-                    ? edit.apply(block.clone())
-                    : editCompressed(block, entry.uncompressedLength(), edit);
+            byte[] edited = entry.uncompressedLength() == 0 ? edit.apply(block.clone()) : editCompressed(block, edit);
             hasChanged |= !Arrays.equals(block, edited);
             content.put(startOffset, edited);
             content.putInt(checksumOffset, content.getInt(checksumOffset) ^ computeCrc(block) ^ computeCrc(edited));
@@ -61,21 +59,30 @@ public final class BlockFileEditor {
         return hasChanged;
     }
 
-    /** A running node knows the size of each record, so this compresses harder than it does, and pads the result. */
-    private static byte[] editCompressed(byte[] stored, int length, UnaryOperator<byte[]> edit) {
+    /**
+     * Edits the bytes below LZ4. If they are stored by column, each text is still contiguous. A running node knows the size of
+     * each record, so this compresses harder than it does, and pads the result.
+     */
+    private static byte[] editCompressed(byte[] stored, UnaryOperator<byte[]> edit) {
+        var input = new ByteReader(stored);
+        int expandedLength = input.readVarInt() / 2;
         LZ4Factory lz4 = LZ4Factory.safeInstance();
-        byte[] block = lz4.fastDecompressor().decompress(stored, length);
-        byte[] edited = edit.apply(block.clone());
-        if (Arrays.equals(block, edited)) {
+        byte[] content = expandedLength == 0
+                ? Arrays.copyOfRange(stored, input.position(), stored.length)
+                : lz4.fastDecompressor().decompress(stored, input.position(), expandedLength);
+        byte[] edited = edit.apply(content.clone());
+        if (Arrays.equals(content, edited)) {
             return stored;
         }
-        byte[] compressed = lz4.highCompressor().compress(edited);
+        byte[] compressed = expandedLength == 0 ? edited : lz4.highCompressor().compress(edited);
         checkState(
-                compressed.length <= stored.length,
+                compressed.length <= input.remaining(),
                 "the edited block needs %s bytes instead of %s",
                 compressed.length,
-                stored.length);
-        return Arrays.copyOf(compressed, stored.length);
+                input.remaining());
+        byte[] record = stored.clone();
+        System.arraycopy(compressed, 0, record, input.position(), compressed.length);
+        return record;
     }
 
     /** Returns none for a file that was still being written. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encodes SQL values so that unsigned byte order is SQL order and equal values of one Java type give equal bytes
  * ({@code 1.0} and {@code 1.00}, {@code 0.0} and {@code -0.0}). No encoded value is a prefix of another, so a composite
- * key is a concatenation. Keys lose information and are never decoded.
+ * key is a concatenation. Keys lose information, so only their integers can be decoded.
  *
  * <p>A value is a tag and a payload. A descending value has all its bytes inverted. No tag is 0x00 or 0xFF.
  */
@@ -167,6 +167,46 @@ public final class KeyCodec {
         RowCodec.writeLowBytes(output, value, byteCount);
     }
 
+    public static void writeDescendingLong(ByteWriter output, long value) {
+        int byteCount = countSignificantBytes(value);
+        output.writeByte(~getIntegerTag(value, byteCount));
+        RowCodec.writeLowBytes(output, ~value, byteCount);
+    }
+
+    /** Returns whether a range of any bytes starts with a result of {@link #writeLong} or {@link #writeDescendingLong}. */
+    public static boolean isWrittenLong(byte[] key, int offset, int end, boolean descending) {
+        int tag = offset < end ? readTag(key, offset, descending) : 0;
+        int byteCount = Math.abs(tag - INTEGER_ZERO);
+        if (byteCount > Long.BYTES || byteCount >= end - offset) {
+            return false;
+        }
+        long value = readLong(key, offset, descending);
+        return tag == getIntegerTag(value, countSignificantBytes(value));
+    }
+
+    public static long readLong(byte[] key, int offset, boolean descending) {
+        int signedByteCount = readTag(key, offset, descending) - INTEGER_ZERO;
+        if (signedByteCount == 0) {
+            return 0;
+        }
+        int byteCount = Math.abs(signedByteCount);
+        long payloadMask = -1L >>> (Long.SIZE - byteCount * Byte.SIZE);
+        long payload = RowCodec.readSigned(key, offset + 1, byteCount) ^ (descending ? -1 : 0);
+        return signedByteCount < 0 ? payload | ~payloadMask : payload & payloadMask;
+    }
+
+    /** Like {@link #skipValue} for any bytes and either direction. An array counts as no whole value. */
+    public static int findScalarEnd(byte[] key, int offset, int end) {
+        boolean descending = offset < end && key[offset] < 0;
+        return offset < end && readTag(key, offset, descending) == ARRAY
+                ? end + 1
+                : skipValue(key, offset, end, descending);
+    }
+
+    private static int readTag(byte[] key, int offset, boolean descending) {
+        return (descending ? ~key[offset] : key[offset]) & 0xFF;
+    }
+
     /** Returns the bytes of {@link #writeLong} left-aligned in a long, or 0 if there are more than eight. */
     public static long packLong(long value) {
         int byteCount = countSignificantBytes(value);
@@ -251,7 +291,7 @@ public final class KeyCodec {
         if (offset >= end) {
             return end + 1;
         }
-        int tag = (descending ? ~key[offset] : key[offset]) & 0xFF;
+        int tag = readTag(key, offset, descending);
         int integerBytes = Math.abs(tag - INTEGER_ZERO);
         return integerBytes <= Long.BYTES
                 ? offset + 1 + integerBytes

@@ -72,6 +72,7 @@ final class RocksStateStore implements StateStore {
     private RocksDB database;
     private RocksIngestion ingestion;
     private RocksSpaceReclaimer spaceReclaimer;
+    private RocksBlobReclaimer blobReclaimer;
     private boolean closed;
 
     RocksStateStore(String name, Path directory, Options options, int prefixBytes, RocksDB database) {
@@ -87,6 +88,7 @@ final class RocksStateStore implements StateStore {
     private void useDatabase(RocksDB opened) {
         database = opened;
         ingestion = new RocksIngestion(opened, databaseOptions, directory);
+        blobReclaimer = new RocksBlobReclaimer(opened);
         spaceReclaimer = new RocksSpaceReclaimer(opened, writeOptions, directory.toFile()::getUsableSpace);
     }
 
@@ -200,6 +202,16 @@ final class RocksStateStore implements StateStore {
     @Override
     public void reclaimSpace(byte[] from, byte[] to) {
         runNative(() -> database.compactRange(from, to));
+    }
+
+    @Override
+    public boolean recordDeletedValues(long byteCount) {
+        return blobReclaimer.recordDeletedValues(byteCount);
+    }
+
+    @Override
+    public void reclaimDeletedValues() {
+        runNative(() -> blobReclaimer.reclaimDeletedValues());
     }
 
     @Override

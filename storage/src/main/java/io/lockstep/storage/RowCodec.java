@@ -117,9 +117,35 @@ public final class RowCodec {
             output.writeByte(SMALL_INTEGER + (int) value);
             return;
         }
-        int byteCount = (Long.SIZE + Byte.SIZE - Long.numberOfLeadingZeros(value ^ (value >> 63))) / Byte.SIZE;
+        int byteCount = countIntegerBytes(value);
         output.writeByte(INTEGER_BASE + byteCount);
         writeLowBytes(output, value, byteCount);
+    }
+
+    private static int countIntegerBytes(long value) {
+        return (Long.SIZE + Byte.SIZE - Long.numberOfLeadingZeros(value ^ (value >> 63))) / Byte.SIZE;
+    }
+
+    /** Returns whether a range of any bytes starts with a result of {@link #writeLong}. */
+    public static boolean isWrittenLong(byte[] bytes, int offset, int end) {
+        if (offset >= end || isSmallLong(bytes, offset)) {
+            return offset < end;
+        }
+        int byteCount = bytes[offset] - INTEGER_BASE;
+        if (byteCount < 1 || byteCount > Long.BYTES || byteCount >= end - offset) {
+            return false;
+        }
+        long value = readSigned(bytes, offset + 1, byteCount);
+        return countIntegerBytes(value) == byteCount && (value < 0 || value >= SMALL_INTEGER);
+    }
+
+    /** Like {@link #skipField} for any bytes. The result exceeds {@code end} unless a field of less than 16 KiB precedes that. */
+    public static int findFieldEnd(byte[] bytes, int offset, int end) {
+        boolean hasLength = offset < end
+                && (FIELD_LENGTHS[bytes[offset] & 0xFF] != VARIABLE_LENGTH
+                        || (offset + 1 < end && bytes[offset + 1] >= 0)
+                        || (offset + 2 < end && bytes[offset + 2] >= 0));
+        return hasLength ? skipField(bytes, offset) : end + 1;
     }
 
     /** Like {@link #writeValue} of {@code BigDecimal.valueOf(unscaledValue, scale)}, for a non-negative {@code scale}. */
@@ -354,7 +380,7 @@ public final class RowCodec {
         return Arrays.copyOfRange(bytes, payloadOffset(bytes, offset), skipField(bytes, offset));
     }
 
-    private static long readSigned(byte[] bytes, int start, int byteCount) {
+    static long readSigned(byte[] bytes, int start, int byteCount) {
         if (start + Long.BYTES <= bytes.length) {
             return (long) LONGS.get(bytes, start) >> (Long.SIZE - byteCount * Byte.SIZE);
         }

@@ -53,6 +53,17 @@ public interface StateStore extends StateReader, AutoCloseable {
     default void reclaimSpace(byte[] from, byte[] to) {}
 
     /**
+     * Notes that range deletions have removed about {@code byteCount} bytes of large values. Returns true if the caller must
+     * now run {@link #reclaimDeletedValues}. Does not block.
+     */
+    default boolean recordDeletedValues(long byteCount) {
+        return false;
+    }
+
+    /** Frees the space of the deleted large values, if they outweigh the rest of the store. Blocks for that compaction. */
+    default void reclaimDeletedValues() {}
+
+    /**
      * Frees as much of the space of deleted keys as is possible without exhausting the disk, unless a snapshot is open.
      * Blocks. No modification may run concurrently.
      */

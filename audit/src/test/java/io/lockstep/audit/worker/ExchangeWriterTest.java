@@ -70,7 +70,8 @@ class ExchangeWriterTest {
 
     @Test
     void refusesAWideRowInAJobThatSharesItsNode() {
-        AuditMessage result = writeRows(List.of(createRow("narrow"), createRow("w".repeat(2 << 20))), FIRST_PARTITION, false);
+        AuditMessage result =
+                writeRows(List.of(createRow("narrow"), createRow("w".repeat(2 << 20))), FIRST_PARTITION, false);
 
         assertThat(result).isEqualTo(new AuditMessage.Failed(FragmentSink.WIDE_ROW));
     }

@@ -8,8 +8,10 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.lockstep.projector.state.StoreUpdate;
 import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.stream.FrameCompression;
 import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.protocol.stream.StreamPosition;
+import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.storage.KeyCodec;
@@ -29,8 +31,22 @@ public final class OutputLog {
     private static final byte[] NO_PAYLOAD = {};
     private static final Codec<Segment> SEGMENT_CODEC = Codec.of(Segment.class);
 
-    /** Consecutive frames, stored under the position of the last. */
-    public record Segment(List<Frame> frames) {}
+    /** Consecutive frames, stored under the position of the last. Only a wide one, or an earlier release, uses {@code frames}. */
+    public record Segment(List<Frame> frames, byte @Nullable [] compressedFrames) {
+        static Segment compress(List<Frame> frames) {
+            if (frames.getFirst().sizeBytes() >= SEGMENT_BYTES) {
+                return new Segment(frames, null);
+            }
+            var output =
+                    new ByteWriter(frames.stream().mapToInt(Frame::sizeBytes).sum());
+            FrameCompression.writeFrames(frames, output);
+            return new Segment(List.of(), output.toByteArray());
+        }
+
+        List<Frame> readFrames() {
+            return compressedFrames == null ? frames : FrameCompression.readFrames(new ByteReader(compressedFrames));
+        }
+    }
 
     private final StateReader store;
     private final byte[] prefix;
@@ -119,8 +135,10 @@ public final class OutputLog {
             if (segmentBytes >= SEGMENT_BYTES
                     || i == recentFrames.size() - 1
                     || recentFrames.get(i + 1).sizeBytes() >= SEGMENT_BYTES) {
-                Segment segment = new Segment(List.copyOf(recentFrames.subList(segmentStart, i + 1)));
-                update.putLazily(toKey(frame.cut(), frame.part()), output -> SEGMENT_CODEC.write(output, segment));
+                List<Frame> frames = List.copyOf(recentFrames.subList(segmentStart, i + 1));
+                update.putLazily(
+                        toKey(frame.cut(), frame.part()),
+                        output -> SEGMENT_CODEC.write(output, Segment.compress(frames)));
                 segmentKeys.add(new StreamPosition(frame.cut(), frame.part()));
                 segmentStart = i + 1;
                 segmentBytes = 0;
@@ -258,11 +276,11 @@ public final class OutputLog {
                 segment = SEGMENT_CODEC
                         .decode(requireNonNull(
                                 store.get(toKey(key.cut(), key.part())), () -> "the segment at " + key + " is missing"))
-                        .frames();
+                        .readFrames();
             } else {
                 byte[] endKey = toKey(storedEndPosition.cut(), storedEndPosition.part());
                 store.scan(toKey(position.cut(), position.part()), endKey, false, (_, value) -> {
-                    segment = SEGMENT_CODEC.decode(value).frames();
+                    segment = SEGMENT_CODEC.decode(value).readFrames();
                     return false;
                 });
             }

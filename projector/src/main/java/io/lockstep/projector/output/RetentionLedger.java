@@ -27,6 +27,10 @@ public final class RetentionLedger {
         return List.copyOf(extents);
     }
 
+    public long sumRetainedBytes() {
+        return extents.stream().mapToLong(Extent::sizeBytes).sum();
+    }
+
     public void add(long lastCut, long sizeBytes) {
         if (sizeBytes > 0) {
             boolean extendsLast = !extents.isEmpty() && extents.getLast().lastCut() == lastCut;

@@ -34,6 +34,9 @@ final class Checkpointer {
     /** A rough ratio for operator state, whose entries are also overwritten by later spills. */
     private static final int HEAP_BYTES_PER_STORED_BYTE = 4;
 
+    /** The output of a runaway join may compress to almost nothing, but still fills the memory of its view. */
+    private static final int MAX_COUNTED_COMPRESSION_RATIO = 4;
+
     private final StageId stageId;
     private final StageState state;
     private final StageOutput output;
@@ -55,6 +58,7 @@ final class Checkpointer {
     private long reportedPendingBytes;
     private int reportedWriteCount;
     private long spillCut;
+    private long spillOutputBytes;
     private long spilledBytes;
     private long checkpointCut;
     private long writtenCheckpointCut;
@@ -138,7 +142,12 @@ final class Checkpointer {
         if (!state.copyWriteBack(MAX_SLICE_BYTES)) {
             return Stage.Outcome.YIELDED;
         }
-        services.writer().write(spill, this::onWritten);
+        StoreUpdate update = spill;
+        long minOutputBytes = spillOutputBytes / MAX_COUNTED_COMPRESSION_RATIO;
+        services.writer().write(update, () -> {
+            spilledBytes += Math.max(update.getLazyValueBytes(), minOutputBytes);
+            onWritten();
+        });
         spill = null;
         return null;
     }
@@ -167,7 +176,9 @@ final class Checkpointer {
         StoreUpdate update = new StoreUpdate();
         writeOutput(completedCut, update);
         refreshConsumedCut();
+        long previousBytes = ledger.sumRetainedBytes();
         long retainedCut = ledger.trim(firstNeededCut, consumedCut);
+        update.addDeletedValueBytes(previousBytes - ledger.sumRetainedBytes());
         measureRetainedOutput();
         if (retainedCut > firstRetainedCut) {
             firstRetainedCut = retainedCut;
@@ -200,9 +211,8 @@ final class Checkpointer {
 
     private StoreUpdate startSpill(long currentCut) {
         boolean spillsState = state.dirtyBytes() > services.scheduler().getDirtyLimitBytes(true) * 3 / 4;
-        countSpill(
-                currentCut,
-                output.unwrittenBytes() + (spillsState ? state.dirtyBytes() / HEAP_BYTES_PER_STORED_BYTE : 0));
+        spillOutputBytes = output.unwrittenBytes();
+        countSpill(currentCut, spillsState ? state.dirtyBytes() / HEAP_BYTES_PER_STORED_BYTE : 0);
         StoreUpdate update = new StoreUpdate();
         writeOutput(currentCut, update);
         if (spillsState) {

@@ -23,6 +23,8 @@ public final class StoreUpdate {
     private final List<LazyPut> lazyPuts = new ArrayList<>();
     private final List<DeletedRange> deletedRanges = new ArrayList<>();
     private @Nullable RecordBatch records;
+    private long lazyValueBytes;
+    private long deletedValueBytes;
 
     public void put(byte[] key, byte[] value) {
         keyChanges.add(new KeyChange(key, value));
@@ -45,6 +47,20 @@ public final class StoreUpdate {
         deleteRange(prefix, KeyCodec.prefixEnd(prefix));
     }
 
+    /** Returns the size of the values of {@link #putLazily}, once the update has been written. */
+    public long getLazyValueBytes() {
+        return lazyValueBytes;
+    }
+
+    /** Adds to an estimate of what the deleted ranges hold. See {@link StateStore#recordDeletedValues}. */
+    public void addDeletedValueBytes(long byteCount) {
+        deletedValueBytes += byteCount;
+    }
+
+    long getDeletedValueBytes() {
+        return deletedValueBytes;
+    }
+
     void setRecords(RecordBatch batch) {
         records = batch;
     }
@@ -55,6 +71,7 @@ public final class StoreUpdate {
             BackgroundScheduler.yieldIfDue();
             buffer.reset();
             put.encoder().accept(buffer);
+            lazyValueBytes += buffer.size();
             store.put(put.key(), buffer);
             buffer.resetAndTrim(MAX_BUFFER_BYTES);
         }

@@ -36,7 +36,15 @@ public final class StoreWriter {
 
     /** Calls {@code onWritten} once reads see {@code update}. It is durable after the next {@link #flush}. */
     public void write(StoreUpdate update, Runnable onWritten) {
-        enqueue(new PendingOperation(() -> update.applyTo(store, buffer), onWritten));
+        enqueue(new PendingOperation(() -> update.applyTo(store, buffer), () -> {
+            if (store.recordDeletedValues(update.getDeletedValueBytes())) {
+                loop.runBlocking(
+                        Executors.callable(store::reclaimDeletedValues, true),
+                        _ -> {},
+                        failure -> LOG.warn("Cannot free the space of released output", failure));
+            }
+            onWritten.run();
+        }));
     }
 
     /** Deletes the keys under {@code prefix}. If they are known to be large, it then frees their disk space. */

@@ -1,10 +1,15 @@
 package io.lockstep.protocol.stream;
 
 import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.codec.CodecException;
 import java.util.Arrays;
 
 /** A cursor over a payload in {@link ChangeFormat}. Offsets refer to {@link #payload}. */
 public final class ChangeReader {
+    /** Four bytes of a varint, of which {@link ByteReader#readVarInt} drops no bit. */
+    private static final int MAX_CHANNEL_BITS = 28;
+
     private final ByteReader input;
     private int channel;
     private int keyOffset;
@@ -14,7 +19,34 @@ public final class ChangeReader {
     private long weight;
 
     public ChangeReader(byte[] payload) {
-        input = new ByteReader(payload);
+        this(payload, 0, payload.length);
+    }
+
+    ChangeReader(byte[] bytes, int start, int end) {
+        input = new ByteReader(bytes, start, end - start);
+    }
+
+    boolean hasNext() {
+        return input.hasRemaining();
+    }
+
+    /** Like {@link #next} for any bytes. Returns false unless they are a change exactly as {@link ChangeFormat} writes it. */
+    boolean tryNextWrittenChange() {
+        int start = input.position();
+        try {
+            if (!next() || channel >>> MAX_CHANNEL_BITS != 0 || weight != (int) weight) {
+                return false;
+            }
+        } catch (CodecException _) {
+            return false;
+        }
+        return input.position() - start
+                == ByteWriter.countVarLongBytes(channel)
+                        + ByteWriter.countVarLongBytes(keyLength)
+                        + keyLength
+                        + ByteWriter.countVarLongBytes(valueLength)
+                        + valueLength
+                        + ByteWriter.countVarLongBytes(2 * (weight ^ (weight >> 63)));
     }
 
     /** Moves to the next change, or returns false at the end. */

@@ -10,6 +10,7 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.simulation.SimulatedDisk;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
+import io.lockstep.storage.compression.Compressor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ class BlockStoreTest {
     private final RandomGenerator random = new Random(1);
     private final SimulatedNode node = new Simulation(1).node(0);
     private final SimulatedDisk disk = node.disk();
-    private BlockStore store = new BlockStore(disk, DIRECTORY, MAX_FILE_BYTES);
+    private BlockStore store = new BlockStore(disk, DIRECTORY, Compressor.LZ4_ONLY, MAX_FILE_BYTES);
     private long nextId;
 
     @BeforeEach
@@ -119,29 +120,18 @@ class BlockStoreTest {
     }
 
     @Test
-    void compressesColdBlocksAndThoseThatCompactionMoves() throws IOException {
+    void compressesBlocksAndKeepsThemCompressedThroughACompaction() throws IOException {
         store.clear();
         usedBlocks.clear();
         for (int length : List.of(0, 511, 512, 3000, 3001, 65_535, 65_536)) {
             usedBlocks.put(
                     nextId++, "order placed; ".repeat(5000).substring(0, length).getBytes(UTF_8));
         }
-        long hotId = nextId - 2;
         long[] ids = Longs.toArray(usedBlocks.keySet());
-        BlockContents contents = new BlockContents() {
-            @Override
-            public void appendBlock(long id, ByteWriter output) {
-                output.writeBytes(requireNonNull(usedBlocks.get(id)));
-            }
+        BlockContents contents = (id, output) -> output.writeBytes(requireNonNull(usedBlocks.get(id)));
 
-            @Override
-            public boolean isCold(long id) {
-                return id != hotId;
-            }
-        };
-
-        runWrite(new BlockWrite(store, ids, contents, new long[] {hotId}));
-        assertThat(disk.usedBytes()).isBetween(511L + 65_535 + 65_536, 511L + 65_535 + 65_536 + 500);
+        runWrite(new BlockWrite(store, ids, contents, new long[] {nextId - 2}));
+        assertThat(disk.usedBytes()).isBetween(511L + 65_536, 511L + 65_536 + 800);
         assertReadsUsedBlocksAfterRecovery();
 
         usedBlocks.pollLastEntry();
@@ -164,7 +154,7 @@ class BlockStoreTest {
         content.writeInt(indexOffset);
         disk.open(BlockFile.getPath(DIRECTORY, 3)).write(0, ByteBuffer.wrap(content.toByteArray()));
 
-        BlockFile file = BlockFile.open(disk, DIRECTORY, 3);
+        BlockFile file = BlockFile.open(disk, DIRECTORY, 3, Compressor.LZ4_ONLY);
 
         assertThat(file.readBlock(7)).isEqualTo(Longs.toByteArray(42));
         assertThat(file.getBlockLength(7)).isEqualTo(Long.BYTES);
@@ -249,7 +239,7 @@ class BlockStoreTest {
     private void restartStore() throws IOException {
         node.crash();
         node.start();
-        store = new BlockStore(disk, DIRECTORY, MAX_FILE_BYTES);
+        store = new BlockStore(disk, DIRECTORY, Compressor.LZ4_ONLY, MAX_FILE_BYTES);
         store.recover();
     }
 

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.DiskFile;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.compression.Compressor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ public final class BlockAppender {
 
     private final Disk disk;
     private final String directory;
+    private final Compressor compressor;
     private final int maxFileBytes;
     private final LongSupplier fileNumbers;
     private final List<BlockFile> finishedFiles = new ArrayList<>();
@@ -30,14 +32,15 @@ public final class BlockAppender {
     private long lastId = -1;
     private int writtenBytes;
 
-    BlockAppender(Disk disk, String directory, int maxFileBytes, LongSupplier fileNumbers) {
+    BlockAppender(Disk disk, String directory, Compressor compressor, int maxFileBytes, LongSupplier fileNumbers) {
         this.disk = disk;
         this.directory = directory;
+        this.compressor = compressor;
         this.maxFileBytes = maxFileBytes;
         this.fileNumbers = fileNumbers;
     }
 
-    /** Adds a block, which reaches the device with the next {@link #sync}, and returns its uncompressed length. Ids must ascend. */
+    /** Adds a block, which reaches the device with the next {@link #sync}, and returns how many bytes {@code contents} supplied. Ids must ascend. */
     public int append(long id, BlockContents contents) throws IOException {
         checkArgument(id > lastId, "block id %s does not follow %s", id, lastId);
         if (getFileBytes() >= maxFileBytes || id - firstId >= Integer.MAX_VALUE) {
@@ -53,11 +56,16 @@ public final class BlockAppender {
         int start = unwritten.size();
         contents.appendBlock(id, unwritten);
         int length = unwritten.size() - start;
-        boolean isCompressed = contents.isCold(id) && BlockCompression.tryCompress(unwritten, start);
+        int uncompressedLength = contents.getUncompressedLength(id);
+        if (uncompressedLength == 0
+                && length <= BlockFile.MAX_COMPRESSED_BLOCK_BYTES
+                && compressor.tryCompress(unwritten, start)) {
+            uncompressedLength = length;
+        }
         BlockFile.finishRecord(unwritten, id, start);
         index.writeVarLong(id - firstId);
         index.writeVarInt(getFileBytes());
-        index.writeVarInt(isCompressed ? length : 0);
+        index.writeVarInt(uncompressedLength);
         if (unwritten.size() >= MAX_UNWRITTEN_BYTES) {
             writeBuffer(file);
         }
@@ -88,7 +96,7 @@ public final class BlockAppender {
         file = null;
         writtenBytes = 0;
         index.reset();
-        finishedFiles.add(BlockFile.open(disk, directory, fileNumber));
+        finishedFiles.add(BlockFile.open(disk, directory, fileNumber, compressor));
     }
 
     List<BlockFile> getFinishedFiles() {

@@ -89,7 +89,17 @@ public final class BlockCompaction {
                 usages.stream()
                         .flatMapToLong(usage -> Arrays.stream(usage.usedIds()))
                         .toArray(),
-                (id, output) -> appendUsedBlock(store, id, output),
+                new BlockContents() {
+                    @Override
+                    public void appendBlock(long id, ByteWriter output) {
+                        appendUsedBlock(store, id, output);
+                    }
+
+                    @Override
+                    public int getUncompressedLength(long id) {
+                        return store.getCommitted().getUncompressedLength(id);
+                    }
+                },
                 store.getCommitted().getRootIds(),
                 usages.stream().map(Usage::file).toList());
     }
@@ -97,7 +107,7 @@ public final class BlockCompaction {
     /** Unlike a failed write, a failed read is not worth repeating. */
     private static void appendUsedBlock(BlockStore store, long id, ByteWriter output) {
         try {
-            store.getCommitted().appendBlock(id, output);
+            store.getCommitted().appendStoredBlock(id, output);
         } catch (IOException failure) {
             throw new StorageException("cannot read block " + id + ": " + failure.getMessage(), true, failure);
         }

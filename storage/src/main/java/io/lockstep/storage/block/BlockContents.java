@@ -8,8 +8,8 @@ public interface BlockContents {
 
     void appendBlock(long id, ByteWriter output);
 
-    /** Returns false for a block that is likely to be replaced soon, and so is not worth compressing. */
-    default boolean isCold(long id) {
-        return true;
+    /** Returns the length of the block if {@link #appendBlock} supplies its compressed form, and otherwise 0. */
+    default int getUncompressedLength(long id) {
+        return 0;
     }
 }

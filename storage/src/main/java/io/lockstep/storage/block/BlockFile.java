@@ -1,12 +1,11 @@
 package io.lockstep.storage.block;
 
-import static java.util.Objects.requireNonNull;
-
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.DiskFile;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Checksums;
+import io.lockstep.storage.compression.Compressor;
 import it.unimi.dsi.fastutil.chars.CharArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,8 +29,12 @@ import org.jspecify.annotations.Nullable;
 final class BlockFile {
     static final String NAME_PREFIX = "blocks-";
 
+    /** Each uncompressed length takes two bytes of memory. */
+    static final int MAX_COMPRESSED_BLOCK_BYTES = Character.MAX_VALUE;
+
     private final DiskFile file;
     private final String path;
+    private final Compressor compressor;
     private final long number;
     private final long firstId;
     private final int[] idDistances;
@@ -42,9 +45,10 @@ final class BlockFile {
 
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-    private BlockFile(DiskFile file, String path, long number) throws IOException {
+    private BlockFile(DiskFile file, String path, long number, Compressor compressor) throws IOException {
         this.file = file;
         this.path = path;
+        this.compressor = compressor;
         this.number = number;
         ByteReader index = new ByteReader(readIndex());
         long header = index.readLong();
@@ -67,11 +71,11 @@ final class BlockFile {
     }
 
     /** Opens a complete file. The caller holds one reference. */
-    static BlockFile open(Disk disk, String directory, long number) throws IOException {
+    static BlockFile open(Disk disk, String directory, long number, Compressor compressor) throws IOException {
         String path = getPath(directory, number);
         DiskFile file = disk.open(path);
         try {
-            return new BlockFile(file, path, number);
+            return new BlockFile(file, path, number, compressor);
         } catch (IOException | RuntimeException failure) {
             file.close();
             throw failure;
@@ -132,12 +136,10 @@ final class BlockFile {
         return extractBlock(index, record);
     }
 
-    /** Appends block {@code id} to {@code output}, or returns false if this file does not have it. */
-    boolean tryAppendBlock(long id, ByteWriter output) throws IOException {
+    /** Appends block {@code id} as it is stored, or returns false if this file does not have it. */
+    boolean tryAppendStoredBlock(long id, ByteWriter output) throws IOException {
         int index = findIndex(id);
-        if (index >= 0 && isCompressed(index)) {
-            output.writeBytes(requireNonNull(readBlock(id)));
-        } else if (index >= 0) {
+        if (index >= 0) {
             appendRecord(id, getStartOffset(index), endOffsets[index], output);
         }
         return index >= 0;
@@ -166,6 +168,12 @@ final class BlockFile {
                 : endOffsets[index] - getStartOffset(index) - Integer.BYTES;
     }
 
+    /** Returns 0 unless this file has block {@code id} in compressed form. Does not block. */
+    int getUncompressedLength(long id) {
+        int index = findIndex(id);
+        return index >= 0 && isCompressed(index) ? uncompressedLengths[index] : 0;
+    }
+
     void retain() {
         referenceCount.incrementAndGet();
     }
@@ -189,7 +197,7 @@ final class BlockFile {
 
     private byte[] extractBlock(int index, byte[] intactRecord) {
         return isCompressed(index)
-                ? BlockCompression.decompress(intactRecord, uncompressedLengths[index])
+                ? compressor.decompress(new ByteReader(intactRecord), uncompressedLengths[index])
                 : Arrays.copyOf(intactRecord, intactRecord.length - Integer.BYTES);
     }
 

@@ -30,17 +30,29 @@ public final class BlockSnapshot implements Closeable {
 
     /** Returns a block that must exist. */
     public byte[] readBlock(long id) throws IOException {
-        var content = new ByteWriter(getBlockLength(id) + Integer.BYTES);
-        appendBlock(id, content);
-        return content.toByteArray();
+        byte[] block = findBlock(id);
+        if (block == null) {
+            throw createMissingBlockError(id);
+        }
+        return block;
     }
 
-    /** Appends a block that must exist. */
-    void appendBlock(long id, ByteWriter output) throws IOException {
+    /** Appends a block that must exist, without decompressing it. */
+    public void appendStoredBlock(long id, ByteWriter output) throws IOException {
         Map.Entry<Long, BlockFile> entry = filesByFirstId.floorEntry(id);
-        if (entry == null || !entry.getValue().tryAppendBlock(id, output)) {
-            throw new IOException("stored block " + id + " is missing");
+        if (entry == null || !entry.getValue().tryAppendStoredBlock(id, output)) {
+            throw createMissingBlockError(id);
         }
+    }
+
+    /** See {@link BlockContents#getUncompressedLength}. */
+    public int getUncompressedLength(long id) {
+        Map.Entry<Long, BlockFile> entry = filesByFirstId.floorEntry(id);
+        return entry == null ? 0 : entry.getValue().getUncompressedLength(id);
+    }
+
+    private static IOException createMissingBlockError(long id) {
+        return new IOException("stored block " + id + " is missing");
     }
 
     int getBlockLength(long id) {

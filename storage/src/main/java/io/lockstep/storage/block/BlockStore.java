@@ -2,6 +2,7 @@ package io.lockstep.storage.block;
 
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.codec.RecordFiles;
+import io.lockstep.storage.compression.Compressor;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
@@ -25,19 +26,21 @@ public final class BlockStore {
 
     private final Disk disk;
     private final String directory;
+    private final Compressor compressor;
     private final int maxFileBytes;
     private volatile BlockSnapshot committed = createEmptySnapshot();
     private @Nullable BlockAppender appender;
     private long nextFileNumber;
 
     /** Creates a store that needs {@link #recover} or {@link #clear} before its first write. */
-    public BlockStore(Disk disk, String directory) {
-        this(disk, directory, MAX_FILE_BYTES);
+    public BlockStore(Disk disk, String directory, Compressor compressor) {
+        this(disk, directory, compressor, MAX_FILE_BYTES);
     }
 
-    BlockStore(Disk disk, String directory, int maxFileBytes) {
+    BlockStore(Disk disk, String directory, Compressor compressor, int maxFileBytes) {
         this.disk = disk;
         this.directory = directory;
+        this.compressor = compressor;
         this.maxFileBytes = maxFileBytes;
     }
 
@@ -48,7 +51,7 @@ public final class BlockStore {
         List<BlockFile> files = new ArrayList<>();
         try {
             for (long number : root.fileNumbers()) {
-                files.add(BlockFile.open(disk, directory, number));
+                files.add(BlockFile.open(disk, directory, number, compressor));
                 nextFileNumber = Math.max(nextFileNumber, number + 1);
             }
             replaceCommitted(new BlockSnapshot(files, root.rootIds())).close();
@@ -96,7 +99,7 @@ public final class BlockStore {
     /** Discards the blocks of any earlier appender that were not committed, and returns a new one. */
     public BlockAppender startAppending() throws IOException {
         deleteUncommittedFiles();
-        appender = new BlockAppender(disk, directory, maxFileBytes, () -> nextFileNumber++);
+        appender = new BlockAppender(disk, directory, compressor, maxFileBytes, () -> nextFileNumber++);
         return appender;
     }
 

@@ -7,9 +7,12 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.lockstep.protocol.transfer.CheckpointReader;
 import io.lockstep.protocol.transfer.CheckpointWriter;
+import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.storage.StateReader;
 import io.lockstep.storage.block.BlockAppender;
+import io.lockstep.storage.block.BlockContents;
 import io.lockstep.storage.block.BlockSnapshot;
 import io.lockstep.storage.block.BlockStore;
 import io.lockstep.view.table.PartitionKey;
@@ -25,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * empty key   the root ids
- * disk id     a block that the checkpoint uses
+ * disk id     a block that the checkpoint uses: varint length if it is compressed, or else 0; its stored form
  * </pre>
  */
 public final class CheckpointTransfer {
@@ -65,7 +68,7 @@ public final class CheckpointTransfer {
             }
             int index = fromKey == null ? 0 : Arrays.binarySearch(usedIds, Longs.fromByteArray(fromKey));
             while (index < usedIds.length
-                    && visitor.visit(Longs.toByteArray(usedIds[index]), snapshot.readBlock(usedIds[index]))) {
+                    && visitor.visit(Longs.toByteArray(usedIds[index]), encodeBlock(usedIds[index]))) {
                 index++;
             }
         }
@@ -73,6 +76,13 @@ public final class CheckpointTransfer {
         @Override
         public void close() throws IOException {
             snapshot.close();
+        }
+
+        private byte[] encodeBlock(long id) throws IOException {
+            var value = new ByteWriter();
+            value.writeVarInt(snapshot.getUncompressedLength(id));
+            snapshot.appendStoredBlock(id, value);
+            return value.toByteArray();
         }
     }
 
@@ -99,8 +109,7 @@ public final class CheckpointTransfer {
                 if (entry.getKey().length == 0) {
                     rootIds = HEADER_CODEC.decode(entry.getValue()).rootIds();
                 } else {
-                    target.append(
-                            Longs.fromByteArray(entry.getKey()), (_, output) -> output.writeBytes(entry.getValue()));
+                    target.append(Longs.fromByteArray(entry.getKey()), decodeBlock(entry.getValue()));
                 }
             }
             target.sync();
@@ -109,6 +118,22 @@ public final class CheckpointTransfer {
         @Override
         public void commit() throws IOException {
             store.commit(rootIds);
+        }
+
+        private static BlockContents decodeBlock(byte[] value) {
+            var input = new ByteReader(value);
+            int uncompressedLength = input.readVarInt();
+            return new BlockContents() {
+                @Override
+                public void appendBlock(long id, ByteWriter output) {
+                    output.writeBytes(value, input.position(), input.remaining());
+                }
+
+                @Override
+                public int getUncompressedLength(long id) {
+                    return uncompressedLength;
+                }
+            };
         }
     }
 }

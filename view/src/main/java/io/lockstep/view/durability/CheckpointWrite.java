@@ -3,7 +3,6 @@ package io.lockstep.view.durability;
 import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.block.BlockCompaction;
-import io.lockstep.storage.block.BlockContents;
 import io.lockstep.storage.block.BlockStore;
 import io.lockstep.storage.block.BlockWrite;
 import io.lockstep.view.table.BlockTable;
@@ -98,21 +97,11 @@ final class CheckpointWrite {
         return new BlockWrite(
                 store,
                 LongStream.range(captures.getFirst().firstDiskId(), endId).toArray(),
-                new BlockContents() {
-                    @Override
-                    public void appendBlock(long id, ByteWriter output) {
-                        if (id < firstRootId) {
-                            appendCapturedBlock(id, output);
-                        } else {
-                            appendRootBlock(encoded, id, output);
-                        }
-                    }
-
-                    // A block that has changed since it was stored is compressed only if it lasts until a compaction.
-                    @Override
-                    public boolean isCold(long id) {
-                        BlockTable.Capture capture = captures.get(findCaptureIndex(id));
-                        return !capture.rewrittenIndexes().get((int) (id - capture.firstDiskId()));
+                (id, output) -> {
+                    if (id < firstRootId) {
+                        appendCapturedBlock(id, output);
+                    } else {
+                        appendRootBlock(encoded, id, output);
                     }
                 },
                 rootIds);

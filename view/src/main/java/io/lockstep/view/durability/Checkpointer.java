@@ -1,6 +1,7 @@
 package io.lockstep.view.durability;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Comparators;
 import io.lockstep.protocol.stream.Frame;
@@ -21,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class Checkpointer {
     /** Bounds the replay time after a crash. */
     private static final long MAX_LOG_BYTES = 128L << 20;
+    /**
+     * The log of so short a time may exceed that size. A load or a build changes most chunks of an index within seconds, and
+     * would otherwise store a whole chunk for each row.
+     */
+    private static final long MIN_LOG_NANOS = SECONDS.toNanos(60);
+
     /** A checkpoint waits until it writes at most this many bytes for each byte of the log that it replaces. */
     private static final int MAX_WRITE_AMPLIFICATION = 2;
 
@@ -39,6 +46,7 @@ public final class Checkpointer {
     private final BackgroundWriter checkpointSlices;
     private final LogWriter logWriter;
     private long bytesSinceCheckpoint;
+    private long checkpointStartNanos;
     private long nextDiskId;
     private StreamPosition checkpointPosition;
     private StreamPosition durablePosition;
@@ -70,6 +78,7 @@ public final class Checkpointer {
         this.log = log;
         this.tables = tables;
         this.bufferBytes = bufferBytes;
+        checkpointStartNanos = loop.nowNanos();
         nextDiskId = checkpoint.nextDiskId();
         checkpointPosition = checkpoint.position();
         durablePosition = checkpoint.position();
@@ -156,7 +165,8 @@ public final class Checkpointer {
         }
         long checkpointCost = tables.sumOverBlockTables(
                 blocks -> blocks.getDirtyBytes() + (long) MANIFEST_COST_PER_BLOCK * blocks.getIdLimit());
-        return bytesSinceCheckpoint >= Math.min(MAX_LOG_BYTES, checkpointCost / MAX_WRITE_AMPLIFICATION);
+        return bytesSinceCheckpoint >= checkpointCost / MAX_WRITE_AMPLIFICATION
+                || (bytesSinceCheckpoint >= MAX_LOG_BYTES && loop.nowNanos() - checkpointStartNanos >= MIN_LOG_NANOS);
     }
 
     private void startCheckpoint(StreamPosition position) {
@@ -166,6 +176,7 @@ public final class Checkpointer {
         hasCapturedBlocks = true;
         isCheckpointRequested = false;
         bytesSinceCheckpoint = 0;
+        checkpointStartNanos = loop.nowNanos();
         startSlice(write, logWriter.startNextFile());
     }
 

@@ -1,6 +1,7 @@
 package io.lockstep.view.durability;
 
 import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.stream.FrameCompression;
 import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.DiskFile;
@@ -9,6 +10,7 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Checksums;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.runtime.work.BackgroundScheduler;
+import io.lockstep.view.memory.FrameReservation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -26,14 +28,15 @@ import org.jspecify.annotations.Nullable;
  * One thread at a time reads or appends, while another may delete earlier files.
  *
  * <pre>
- * record   int format version, int length, int CRC-32C, encoded frames
+ * record   int format, int length, int CRC-32C, the frames in {@link FrameCompression} or each in its {@link Codec}
  * </pre>
  *
  * A damaged record ends its file. That loses nothing for good: the frames come again from a projector or a sibling.
  */
 public final class FrameLog {
     private static final String NAME_PREFIX = "log-";
-    private static final int FORMAT_VERSION = 1;
+    private static final int PLAIN_FORMAT = 1;
+    private static final int COMPRESSED_FORMAT = 2;
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
     private static final int RECORD_BYTES = 32 << 10;
 
@@ -65,7 +68,7 @@ public final class FrameLog {
         return 2 * Math.min(RECORD_BYTES, sizes.getSum()) + sizes.getMax();
     }
 
-    /** Reads at most {@code maxBytes} of the frames from {@code position}. After it has reached the end, the log accepts appends. */
+    /** Reads about {@code maxBytes} of the frames from {@code position}. After it has reached the end, the log accepts appends. */
     public ReadResult readNext(StreamPosition position, int maxBytes) throws IOException {
         for (long number : listFileNumbers().tailSet(fileNumber)) {
             selectFile(number);
@@ -89,21 +92,15 @@ public final class FrameLog {
         try (DiskFile file = disk.open(getPath(number))) {
             long offset = endOffset;
             ByteWriter record = new ByteWriter(HEADER_BYTES + frames.getFirst().sizeBytes());
-            record.setSize(HEADER_BYTES);
-            for (int i = 0; i < frames.size(); i++) {
-                CODEC.write(record, frames.get(i));
-                if (record.size() >= RECORD_BYTES || i == frames.size() - 1) {
-                    int length = record.size() - HEADER_BYTES;
-                    file.write(
-                            offset,
-                            ByteBuffer.wrap(record.array(), 0, record.size())
-                                    .putInt(FORMAT_VERSION)
-                                    .putInt(length)
-                                    .putInt(Checksums.computeCrc32c(record.array(), HEADER_BYTES, length))
-                                    .rewind());
+            for (int i = 0, start = 0, byteCount = 0; i < frames.size(); i++) {
+                byteCount += frames.get(i).sizeBytes();
+                if (byteCount >= RECORD_BYTES || i == frames.size() - 1) {
+                    encodeRecord(frames.subList(start, i + 1), record);
+                    file.write(offset, ByteBuffer.wrap(record.array(), 0, record.size()));
                     offset += record.size();
                     BackgroundScheduler.yieldIfDue();
-                    record.setSize(HEADER_BYTES);
+                    start = i + 1;
+                    byteCount = 0;
                 }
             }
             file.sync();
@@ -115,6 +112,33 @@ public final class FrameLog {
         for (long number : listFileNumbers().headSet(endNumber)) {
             disk.delete(getPath(number));
         }
+    }
+
+    /** A wide frame stays plain, so that the length of its record says how much memory a reader needs. */
+    private static void encodeRecord(List<Frame> frames, ByteWriter record) {
+        boolean isPlain = FrameReservation.isWide(frames.getLast());
+        record.setSize(HEADER_BYTES);
+        if (isPlain) {
+            frames.forEach(frame -> CODEC.write(record, frame));
+        } else {
+            FrameCompression.writeFrames(frames, record);
+        }
+        int length = record.size() - HEADER_BYTES;
+        ByteBuffer.wrap(record.array())
+                .putInt(isPlain ? PLAIN_FORMAT : COMPRESSED_FORMAT)
+                .putInt(length)
+                .putInt(Checksums.computeCrc32c(record.array(), HEADER_BYTES, length));
+    }
+
+    private static List<Frame> decodeRecord(int format, ByteReader body) {
+        if (format == COMPRESSED_FORMAT) {
+            return FrameCompression.readFrames(body);
+        }
+        List<Frame> frames = new ArrayList<>();
+        while (body.hasRemaining()) {
+            frames.add(CODEC.read(body));
+        }
+        return frames;
     }
 
     private void selectFile(long number) {
@@ -141,8 +165,9 @@ public final class FrameLog {
                     break;
                 }
                 endOffset += HEADER_BYTES + body.length;
-                for (ByteReader input = new ByteReader(body); input.hasRemaining(); ) {
-                    Frame frame = CODEC.read(input);
+                readBytes -= length;
+                for (Frame frame : decodeRecord(header.getInt(0), new ByteReader(body))) {
+                    readBytes += frame.sizeBytes();
                     if (frame.continuesFrom(
                             frames.isEmpty() ? position : frames.getLast().nextPosition())) {
                         frames.add(frame);
@@ -160,9 +185,11 @@ public final class FrameLog {
             return 0;
         }
         file.read(endOffset, header.clear());
-        int version = header.flip().getInt();
+        int format = header.flip().getInt();
         int length = header.getInt();
-        return version == FORMAT_VERSION && length > 0 && length <= availableBytes ? length : 0;
+        return (format == PLAIN_FORMAT || format == COMPRESSED_FORMAT) && length > 0 && length <= availableBytes
+                ? length
+                : 0;
     }
 
     private byte @Nullable [] readBody(DiskFile file, int length, int checksum) throws IOException {

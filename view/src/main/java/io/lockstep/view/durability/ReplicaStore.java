@@ -3,8 +3,10 @@ package io.lockstep.view.durability;
 import io.lockstep.runtime.Disk;
 import io.lockstep.storage.block.BlockSnapshot;
 import io.lockstep.storage.block.BlockStore;
+import io.lockstep.storage.compression.Compressor;
 import io.lockstep.view.table.BlockSource;
 import io.lockstep.view.table.ChangedBlocks;
+import io.lockstep.view.table.ChunkTransform;
 import io.lockstep.view.table.DiskBlock;
 import io.lockstep.view.table.LoadedBlock;
 import io.lockstep.view.table.PartitionKey;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaStore implements BlockSource {
     private static final String PARENT_DIRECTORY = "views";
     private static final Pattern DIRECTORY_NAME = Pattern.compile("(\\d+)-(\\d+)");
+    private static final Compressor COMPRESSOR = new Compressor(new ChunkTransform());
 
     private final Disk disk;
     private final String directory;
@@ -30,7 +33,7 @@ public final class ReplicaStore implements BlockSource {
     public ReplicaStore(Disk disk, PartitionKey key) {
         this.disk = disk;
         directory = PARENT_DIRECTORY + "/" + key.dataflowId() + "-" + key.partition();
-        blocks = new BlockStore(disk, directory);
+        blocks = new BlockStore(disk, directory, COMPRESSOR);
     }
 
     /** Returns the replicas that have a directory. */

@@ -149,6 +149,10 @@ final class BlockFormat {
         return NativeMemory.getInt(Arena.getAddress(block) + ENTRY_BYTES_OFFSET);
     }
 
+    static int getEntryBytes(byte[] storedBlock) {
+        return (int) INTS.get(storedBlock, ENTRY_BYTES_OFFSET);
+    }
+
     static int getLowerFenceLength(long block) {
         return NativeMemory.getByte(Arena.getAddress(block) + 1);
     }

@@ -37,7 +37,7 @@ public final class BlockTable {
      * @param diskIds by block id
      * @param dirtyHandles the blocks to write, under consecutive disk ids from {@code firstDiskId}
      */
-    public record Capture(long[] diskIds, long firstDiskId, long[] dirtyHandles, BitSet rewrittenIndexes) {}
+    public record Capture(long[] diskIds, long firstDiskId, long[] dirtyHandles) {}
 
     private final EpochReclaimer reclaimer;
     private final Arena arena;
@@ -310,14 +310,11 @@ public final class BlockTable {
     /** Assigns new disk ids to the dirty blocks and marks them clean. */
     public Capture captureCheckpoint(long firstDiskId) {
         LongArrayList handles = new LongArrayList(dirtyIds.cardinality());
-        BitSet rewrittenIndexes = new BitSet();
         for (int id = dirtyIds.nextSetBit(0); id >= 0; id = dirtyIds.nextSetBit(id + 1)) {
-            rewrittenIndexes.set(handles.size(), diskIds[id] != 0);
             diskIds[id] = firstDiskId + handles.size();
             handles.add(getHandle(id));
         }
-        var capture =
-                new Capture(Arrays.copyOf(diskIds, idLimit), firstDiskId, handles.toLongArray(), rewrittenIndexes);
+        var capture = new Capture(Arrays.copyOf(diskIds, idLimit), firstDiskId, handles.toLongArray());
         isCheckpointRunning = true;
         changedBlocks.startCheckpoint();
         capturedIds.or(dirtyIds);

@@ -81,6 +81,27 @@ final class EntryCursor {
         return true;
     }
 
+    /**
+     * Like {@link #nextEntry} for any bytes, which {@link #MAX_HEADER_BYTES} follow. Returns false unless the next are an
+     * entry exactly as {@link #writeVersion} would write it.
+     */
+    boolean tryNextWrittenEntry() {
+        if (!nextEntry() || keyStart - entryStart > MAX_HEADER_BYTES / 2 || weight <= 0) {
+            return false;
+        }
+        int keyLength = rowStart - keyStart;
+        int rowLength = rowEnd - rowStart;
+        int cutLength = entryEnd - rowEnd;
+        return (keyLength | rowLength | cutLength) >>> Character.SIZE == 0
+                && entryEnd <= limit
+                && cutLength == countBytes(readFirstCut())
+                && keyStart - entryStart
+                        == ByteWriter.countVarLongBytes(keyLength)
+                                + ByteWriter.countVarLongBytes(rowLength)
+                                + 1
+                                + ByteWriter.countVarLongBytes(weight);
+    }
+
     /** Makes the entry at {@code offset} the next one. */
     void moveBefore(int offset) {
         entryEnd = offset;
