@@ -6,6 +6,7 @@ import io.lockstep.cli.backup.RestoreCommand;
 import io.lockstep.cli.cluster.ClusterCommand;
 import io.lockstep.cli.csv.ImportCommand;
 import io.lockstep.cli.demo.DemoCommand;
+import io.lockstep.cli.follow.FollowCommand;
 import io.lockstep.cli.node.GatewayCommand;
 import io.lockstep.cli.node.NodeCommand;
 import io.lockstep.sql.SqlException;
@@ -43,6 +44,7 @@ import picocli.CommandLine.ScopeType;
             ImportCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            FollowCommand.class,
         })
 public final class Main implements IVersionProvider {
     /** Distinct from 1, with which a command reports that a check failed. */

@@ -90,7 +90,14 @@ public record DatabaseUrl(
 
     /** A {@code socketTimeout} of zero means none. */
     public Connection connect(int hostIndex, Duration socketTimeout) throws SQLException {
+        return connect(hostIndex, socketTimeout, Map.of());
+    }
+
+    /** {@code driverProperties} are further properties of pgjdbc. */
+    public Connection connect(int hostIndex, Duration socketTimeout, Map<String, String> driverProperties)
+            throws SQLException {
         Properties properties = options.toJdbcProperties();
+        properties.putAll(driverProperties);
         properties.setProperty("socketTimeout", Long.toString(socketTimeout.toSeconds()));
         properties.setProperty("user", user);
         properties.setProperty("password", password);

@@ -6,6 +6,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.base.Stopwatch;
 import io.lockstep.cli.backup.Manifest.StoredFile;
 import io.lockstep.cli.transfer.Database;
+import io.lockstep.cli.transfer.RetryingConnection;
 import io.lockstep.cli.transfer.RowProgress;
 import io.lockstep.client.DatabaseUrl;
 import io.lockstep.client.UrlOption;

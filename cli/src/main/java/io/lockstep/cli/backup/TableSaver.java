@@ -8,6 +8,7 @@ import io.lockstep.cli.backup.BackupJournal.Range;
 import io.lockstep.cli.backup.Manifest.DataFile;
 import io.lockstep.cli.backup.Manifest.StoredFile;
 import io.lockstep.cli.transfer.Database;
+import io.lockstep.cli.transfer.RetryingConnection;
 import io.lockstep.cli.transfer.RowProgress;
 import io.lockstep.client.DatabaseUrl;
 import io.lockstep.pgwire.copy.CopyTranscoder;

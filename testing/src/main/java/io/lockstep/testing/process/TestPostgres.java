@@ -40,14 +40,24 @@ public final class TestPostgres implements AutoCloseable {
                 "--lc-ctype=" + (foldsUnicodeCase ? "C.UTF-8" : "C"),
                 "--no-sync");
         Runtime.getRuntime().addShutdownHook(server.shutdownHook);
-        server.runServerProgram(
+        server.startServer();
+        return server;
+    }
+
+    /** Ends the server without a checkpoint, and starts it again. */
+    public void crashAndRestart() {
+        stop();
+        startServer();
+    }
+
+    private void startServer() {
+        runServerProgram(
                 "pg_ctl",
                 "start",
                 "--wait",
                 "--log=server.log",
-                "--options=-p " + server.ports.firstPort()
-                        + " -c unix_socket_directories= -c fsync=off -c timezone=UTC -c jit=off");
-        return server;
+                "--options=-p " + ports.firstPort()
+                        + " -c unix_socket_directories= -c fsync=off -c timezone=UTC -c jit=off -c wal_level=logical");
     }
 
     /** Returns the path of a PostgreSQL program such as {@code psql} or {@code pgbench}. */

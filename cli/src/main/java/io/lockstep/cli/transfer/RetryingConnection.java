@@ -1,8 +1,7 @@
-package io.lockstep.cli.backup;
+package io.lockstep.cli.transfer;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Strings;
-import io.lockstep.cli.transfer.Database;
 import io.lockstep.client.DatabaseUrl;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -11,13 +10,13 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Repeats work that may be repeated, on the next host, when a node fails or is overloaded. One thread uses it. */
-final class RetryingConnection implements AutoCloseable {
+public final class RetryingConnection implements AutoCloseable {
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
-    /** Lost connections, lack of resources, shutdowns, timeouts of waits, and conflicts with schema changes. */
-    private static final Pattern TRANSIENT_STATES = Pattern.compile("08...|53...|57P0[123]|55P03|40001");
+    /** Lost connections, lack of resources, shutdowns, timeouts of waits, a busy replication slot, deadlocks, and conflicts with schema changes. */
+    private static final Pattern TRANSIENT_STATES = Pattern.compile("08...|53...|57P0[123]|55P03|55006|40001|40P01");
 
-    interface Work<T> {
+    public interface Work<T> {
         T run(Database database) throws IOException, SQLException;
     }
 
@@ -25,13 +24,19 @@ final class RetryingConnection implements AutoCloseable {
     private int hostIndex;
     private @Nullable Database database;
 
-    RetryingConnection(DatabaseUrl url, int hostIndex) {
+    public RetryingConnection(DatabaseUrl url, int hostIndex) {
         this.url = url;
         this.hostIndex = hostIndex;
     }
 
+    public static boolean isTransient(SQLException error) {
+        return TRANSIENT_STATES
+                .matcher(Strings.nullToEmpty(error.getSQLState()))
+                .matches();
+    }
+
     /** Gives up on a failure that comes {@link Database#WAIT_TIMEOUT} or more after the first. */
-    <T> T run(Work<T> work) throws IOException, SQLException, InterruptedException {
+    public <T> T run(Work<T> work) throws IOException, SQLException, InterruptedException {
         Stopwatch sinceFirstFailure = Stopwatch.createUnstarted();
         while (true) {
             try {
@@ -41,10 +46,7 @@ final class RetryingConnection implements AutoCloseable {
                 return work.run(database);
             } catch (SQLException e) {
                 close();
-                if (!TRANSIENT_STATES
-                                .matcher(Strings.nullToEmpty(e.getSQLState()))
-                                .matches()
-                        || sinceFirstFailure.elapsed().compareTo(Database.WAIT_TIMEOUT) > 0) {
+                if (!isTransient(e) || sinceFirstFailure.elapsed().compareTo(Database.WAIT_TIMEOUT) > 0) {
                     throw e;
                 }
                 if (!sinceFirstFailure.isRunning()) {

@@ -1,0 +1,162 @@
+package io.lockstep.cli.follow;
+
+import io.lockstep.cli.transfer.RetryingConnection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies whole transactions of a stream, together with their position, in one transaction of the cluster. The transactions that
+ * arrive during one commit form the next batch, so a batch grows with the load.
+ */
+final class Applier {
+    static final long NO_LIMIT = Long.MAX_VALUE;
+
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+    private static final int MAX_BATCH_MESSAGE_COUNT = 20_000;
+
+    private final Source source;
+    private final ReplicationStream stream;
+    private final FollowedSchema schema;
+    private final ChangeWriter writer;
+    private final LagReport lagReport;
+    private final List<Instant> commitTimes = new ArrayList<>();
+    private final Set<Long> changedOids = new TreeSet<>();
+
+    /** The columns that the stream has announced since the last change of each table. */
+    private final Map<Long, List<PgOutput.Column>> uncheckedColumnsByOid = new HashMap<>();
+
+    private long committedLsn;
+    private long batchLsn;
+
+    Applier(Source source, ReplicationStream stream, FollowedSchema schema, long startLsn, LagReport lagReport) {
+        this.source = source;
+        this.stream = stream;
+        this.schema = schema;
+        this.lagReport = lagReport;
+        writer = schema.writer();
+        committedLsn = startLsn;
+        batchLsn = startLsn;
+    }
+
+    long committedLsn() {
+        return committedLsn;
+    }
+
+    /** Applies exactly the transactions that commit before {@code lsn}, unless later ones have been applied already. */
+    void applyUntil(long lsn) throws SQLException, InterruptedException {
+        while (committedLsn < lsn) {
+            applyBatch(lsn);
+        }
+    }
+
+    /** Applies the transactions before {@code limitLsn} that have arrived, after waiting briefly for the first. */
+    void applyBatch(long limitLsn) throws SQLException, InterruptedException {
+        try {
+            int messageCount = 0;
+            PgOutput.Message message = stream.peekMessage(POLL_TIMEOUT);
+            while (message != null && batchLsn < limitLsn && messageCount < MAX_BATCH_MESSAGE_COUNT) {
+                if (message instanceof PgOutput.Progress(long lsn)) {
+                    stream.removeMessage();
+                    batchLsn = Math.max(batchLsn, lsn);
+                } else if (message instanceof PgOutput.Begin(long lsn)
+                        && (lsn >= limitLsn || (messageCount > 0 && !stream.hasWholeTransaction()))) {
+                    batchLsn = Math.max(batchLsn, lsn);
+                    break;
+                } else {
+                    messageCount += applyTransaction();
+                }
+                message = stream.peekMessage(Duration.ZERO);
+            }
+            if (batchLsn > committedLsn) {
+                commitBatch();
+            }
+        } catch (SQLException e) {
+            throw e instanceof CannotFollowException || RetryingConnection.isTransient(e) ? e : explainFailure(e);
+        }
+        lagReport.printIfDue(committedLsn);
+    }
+
+    /** Commits what the writer holds, unless another command has moved the position. */
+    void commitBatch() throws SQLException {
+        writer.commit(
+                Mirror.ADVANCE_STATEMENT,
+                Sql.formatLsn(committedLsn),
+                Mirror.Phase.FOLLOWING.name(),
+                Sql.formatLsn(batchLsn),
+                commitTimes.isEmpty() ? null : commitTimes.getLast().toString());
+        committedLsn = batchLsn;
+        stream.confirmLsn(committedLsn);
+        lagReport.recordBatch(commitTimes);
+        commitTimes.clear();
+        changedOids.clear();
+    }
+
+    /** Returns the number of messages. */
+    private int applyTransaction() throws SQLException, InterruptedException {
+        for (int messageCount = 1; ; messageCount++) {
+            PgOutput.Message message = stream.peekMessage(POLL_TIMEOUT);
+            while (message == null) {
+                source.checkConnection();
+                message = stream.peekMessage(POLL_TIMEOUT);
+            }
+            stream.removeMessage();
+            switch (message) {
+                case PgOutput.Relation relation -> uncheckedColumnsByOid.put(relation.oid(), relation.columns());
+                case PgOutput.Change change -> {
+                    SourceTable table = findTable(change.oid());
+                    if (table != null) {
+                        writer.addChange(table, change);
+                    }
+                }
+                case PgOutput.Truncate truncate -> {
+                    for (long oid : truncate.oids()) {
+                        SourceTable table = findTable(oid);
+                        if (table != null) {
+                            writer.execute("TRUNCATE " + table.formatName());
+                        }
+                    }
+                }
+                case PgOutput.Commit commit -> {
+                    batchLsn = commit.endLsn();
+                    commitTimes.add(commit.time());
+                    return messageCount;
+                }
+                case PgOutput.Begin _, PgOutput.Progress _ -> {}
+            }
+        }
+    }
+
+    /** Returns the table with the columns of the stream, or null if it is not followed yet, so that its copy will have the change. */
+    private @Nullable SourceTable findTable(long oid) throws SQLException {
+        if (!schema.tables().containsKey(oid)) {
+            return null;
+        }
+        changedOids.add(oid);
+        List<PgOutput.Column> columns = uncheckedColumnsByOid.remove(oid);
+        if (columns != null) {
+            schema.adoptColumns(oid, columns);
+        }
+        return schema.tables().get(oid);
+    }
+
+    private CannotFollowException explainFailure(SQLException cause) {
+        return new CannotFollowException(
+                "cannot apply the transactions after LSN %s to %s: %s\nTo skip them, copy the affected table again: in Lockstep, set followed = false on it and drop it, then start the command again."
+                        .formatted(
+                                Sql.formatLsn(committedLsn),
+                                changedOids.stream()
+                                        .map(schema.tables()::get)
+                                        .map(SourceTable::formatName)
+                                        .collect(Collectors.joining(", ")),
+                                cause.getMessage()));
+    }
+}

@@ -1,0 +1,171 @@
+package io.lockstep.cli.follow;
+
+import io.lockstep.client.DatabaseUrl;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** A connection to the PostgreSQL server. The publication and the replication slot of a cluster have the same name. */
+final class Source implements AutoCloseable {
+    private static final int MIN_MAJOR_VERSION = 14;
+    private static final String TABLES_QUERY = Sql.loadQuery("tables.sql");
+    private static final String ENUMS_QUERY = """
+            SELECT nspname, typname, array(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)
+            FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE typtype = 'e' ORDER BY t.oid""";
+
+    /** Makes values and definitions print as Lockstep reads them, and a row that a policy would hide an error. */
+    private static final String SETTINGS = """
+            SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET bytea_output = hex;
+            SET standard_conforming_strings = on; SET search_path = ''; SET row_security = off; SET jit = off;
+            SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET idle_session_timeout = 0""";
+
+    record EnumType(String schema, String name, List<String> labels) {}
+
+    /** The tables that are not excluded, by OID, and all enums. */
+    record Schema(Map<Long, SourceTable> tables, List<EnumType> enums) {}
+
+    record Slot(long confirmedLsn, boolean isLost, boolean isActive, long retainedBytes) {}
+
+    private final DatabaseUrl url;
+    private final String slotName;
+    private final Connection connection;
+
+    Source(DatabaseUrl url, long clusterId) throws SQLException {
+        this.url = url;
+        slotName = "lockstep_%016x".formatted(clusterId);
+        connection = openConnection(Map.of());
+    }
+
+    Connection connection() {
+        return connection;
+    }
+
+    String slotName() {
+        return slotName;
+    }
+
+    Connection openReplicationConnection() throws SQLException {
+        return openConnection(
+                Map.of("replication", "database", "preferQueryMode", "simple", "assumeMinServerVersion", "10"));
+    }
+
+    Connection openConnection(Map<String, String> properties) throws SQLException {
+        Connection opened = url.connect(0, Duration.ZERO, properties);
+        try (Statement statement = opened.createStatement()) {
+            int version = opened.getMetaData().getDatabaseMajorVersion();
+            if (version < MIN_MAJOR_VERSION) {
+                throw new CannotFollowException(
+                        "the source has PostgreSQL " + version + ", but needs " + MIN_MAJOR_VERSION + " or later");
+            }
+            statement.execute(SETTINGS);
+            return opened;
+        } catch (SQLException e) {
+            opened.close();
+            throw e;
+        }
+    }
+
+    /** A replication stream cannot tell a silent server from an idle one. */
+    void checkConnection() throws SQLException {
+        Sql.execute(connection, "SELECT");
+    }
+
+    void checkWalLevel() throws SQLException {
+        String level = Sql.queryTexts(connection, "SHOW wal_level").getFirst();
+        if (!level.equals("logical")) {
+            throw new CannotFollowException(
+                    "the source has wal_level = " + level + "; set it to logical, and restart the server");
+        }
+    }
+
+    /** Takes the lock that one follower of the cluster holds while it is connected. */
+    boolean tryLock() throws SQLException {
+        return Sql.query(
+                        connection,
+                        row -> row.getBoolean(1),
+                        "SELECT pg_try_advisory_lock(hashtextextended(?, 0))",
+                        slotName)
+                .getFirst();
+    }
+
+    Schema fetchSchema(Collection<String> excludedNames) throws SQLException {
+        Map<Long, SourceTable> tables = new TreeMap<>();
+        fetchTables(connection, 0).stream()
+                .filter(table -> !table.matchesAny(excludedNames))
+                .forEach(table -> tables.put(table.oid(), table));
+        return new Schema(tables, fetchEnums());
+    }
+
+    List<EnumType> fetchEnums() throws SQLException {
+        return Sql.query(
+                connection,
+                row -> new EnumType(row.getString(1), row.getString(2), List.of((String[])
+                        row.getArray(3).getArray())),
+                ENUMS_QUERY);
+    }
+
+    /** Returns the table {@code oid}, or all tables for 0, as {@code reader} sees them. */
+    List<SourceTable> fetchTables(Connection reader, long oid) throws SQLException {
+        return Sql.query(reader, row -> SourceTable.parseJson(row.getString(1)), TABLES_QUERY, slotName, oid);
+    }
+
+    /** Returns an LSN that follows every transaction that has committed, and that a stream reaches even if the source is idle. */
+    long writeMarker() throws SQLException {
+        return Sql.parseLsn(Sql.queryTexts(connection, "SELECT pg_logical_emit_message(true, 'lockstep', '')")
+                .getFirst());
+    }
+
+    long fetchCurrentLsn() throws SQLException {
+        return Sql.parseLsn(
+                Sql.queryTexts(connection, "SELECT pg_current_wal_lsn()").getFirst());
+    }
+
+    Optional<Slot> fetchSlot() throws SQLException {
+        return Sql.query(
+                        connection,
+                        row -> new Slot(row.getLong(1), row.getBoolean(2), row.getBoolean(3), row.getLong(4)),
+                        """
+                        SELECT confirmed_flush_lsn - '0/0', wal_status = 'lost', active, pg_current_wal_lsn() - restart_lsn
+                        FROM pg_replication_slots WHERE slot_name = ? AND database = current_database()""",
+                        slotName)
+                .stream()
+                .findFirst();
+    }
+
+    /** Removes the slot, also while a follower uses it, and the publication. */
+    void dropReplication() throws SQLException {
+        Sql.execute(
+                connection,
+                "SELECT pg_terminate_backend(active_pid, 10000) FROM pg_replication_slots WHERE slot_name = ?",
+                slotName);
+        Sql.execute(
+                connection,
+                "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?",
+                slotName);
+        Sql.execute(connection, "DROP PUBLICATION IF EXISTS " + slotName);
+    }
+
+    void createPublication() throws SQLException {
+        Sql.execute(connection, "CREATE PUBLICATION " + slotName);
+    }
+
+    void setPublished(SourceTable table, boolean isPublished) throws SQLException {
+        if (table.isPublished() != isPublished) {
+            Sql.execute(
+                    connection,
+                    "ALTER PUBLICATION %s %s TABLE %s"
+                            .formatted(slotName, isPublished ? "ADD" : "DROP", table.formatName()));
+        }
+    }
+
+    @Override
+    public void close() throws SQLException {
+        connection.close();
+    }
+}

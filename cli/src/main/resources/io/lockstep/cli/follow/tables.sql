@@ -1,0 +1,54 @@
+-- One row of JSON for each table of the source, in the shape of SourceTable. The parameter selects one OID, or all with 0.
+WITH RECURSIVE base_types (oid, base_oid, typmod) AS (
+  SELECT oid, typbasetype, typtypmod FROM pg_type WHERE typtype = 'd'
+  UNION ALL
+  SELECT d.oid, t.typbasetype, greatest(d.typmod, t.typtypmod)
+  FROM base_types d JOIN pg_type t ON t.oid = d.base_oid AND t.typtype = 'd'
+)
+SELECT json_build_object(
+  'oid', c.oid::bigint,
+  'schema', n.nspname,
+  'name', c.relname,
+  'fileNode', c.relfilenode::bigint,
+  'keyName', coalesce(k.conname, ''),
+  'keyColumnNumbers', coalesce(k.conkey, '{}'),
+  'isPublished', EXISTS (
+    SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid WHERE r.prrelid = c.oid AND p.pubname = ?),
+  'problem', CASE
+    WHEN c.relkind = 'p' THEN 'is partitioned'
+    WHEN EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent)) THEN 'uses inheritance'
+    WHEN c.relpersistence = 'u' THEN 'is unlogged'
+    WHEN k.oid IS NULL THEN 'has no primary key'
+    WHEN k.condeferrable THEN 'has a deferrable primary key'
+    WHEN c.relreplident NOT IN ('d', 'f') THEN 'has a replica identity other than DEFAULT or FULL'
+    WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (k.conkey) AND attgenerated <> '')
+      THEN 'has a generated column in its primary key'
+  END,
+  'columns', (
+    SELECT coalesce(json_agg(json_build_object(
+      'number', a.attnum,
+      'name', a.attname,
+      'version', a.xmin::text,
+      'typeOid', a.atttypid::bigint,
+      'typmod', a.atttypmod,
+      'type', CASE WHEN supported THEN format_type(t.oid, CASE WHEN e.typname = 'interval' THEN -1
+        ELSE greatest(a.atttypmod, d.typmod) END) ELSE 'text' END,
+      'castType', CASE WHEN supported THEN format_type(t.oid, -1) ELSE 'text' END,
+      'unsupportedType', CASE WHEN NOT supported THEN format_type(t.oid, -1) END,
+      'missingValue', CASE WHEN a.atthasmissing THEN (a.attmissingval::text::text[])[1] END) ORDER BY a.attnum), '[]')
+    FROM pg_attribute a
+    LEFT JOIN (base_types d JOIN pg_type b ON b.oid = d.base_oid AND b.typtype <> 'd') ON d.oid = a.atttypid
+    JOIN pg_type t ON t.oid = coalesce(d.base_oid, a.atttypid)
+    JOIN pg_type e ON e.oid = CASE WHEN t.typcategory = 'A' THEN t.typelem ELSE t.oid END,
+    LATERAL (SELECT e.typtype = 'e' OR (e.typnamespace = 'pg_catalog'::regnamespace AND e.typname IN (
+      'int2', 'int4', 'int8', 'numeric', 'float4', 'float8', 'text', 'varchar', 'bpchar', 'date', 'time', 'timestamp',
+      'timestamptz', 'interval', 'bool', 'uuid', 'bytea', 'jsonb', 'json', 'oid', 'name'))) s (supported)
+    WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = ''))
+FROM pg_class c
+JOIN pg_namespace n ON n.oid = c.relnamespace
+LEFT JOIN pg_constraint k ON k.conrelid = c.oid AND k.contype = 'p'
+WHERE c.relkind IN ('r', 'p') AND c.relpersistence <> 't' AND NOT c.relispartition
+  AND n.nspname NOT IN ('pg_catalog', 'information_schema')
+  AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
+  AND ?::oid IN (0, c.oid)
+ORDER BY c.oid

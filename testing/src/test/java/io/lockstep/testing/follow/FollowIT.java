@@ -1,0 +1,175 @@
+package io.lockstep.testing.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lockstep.testing.process.Commands;
+import java.nio.file.Files;
+import java.sql.SQLException;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each kind of change that a source can make, without faults. */
+final class FollowIT extends FollowTestBase {
+    private void loadSource() throws Exception {
+        executeInSource(
+                Files.readString(Commands.PROJECT_ROOT.resolve("testing/src/test/resources/clients/followed.sql")));
+    }
+
+    @Test
+    void followsEveryKindOfRowChange() throws Exception {
+        loadSource();
+        startFollower();
+        assertThat(readFollowerLog()).contains("\"address\"", "is stored as text");
+        cluster.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(quantity) FROM sales.lines");
+
+        executeInSource(
+                "UPDATE items SET flag = false",
+                "UPDATE items SET id = 20 WHERE id = 2",
+                "BEGIN; UPDATE items SET note = 'x' WHERE id = 1; UPDATE items SET id = 10 WHERE id = 1; UPDATE items SET id = 1 WHERE id = 20; COMMIT",
+                "BEGIN; INSERT INTO items (id, body) VALUES (4, repeat('new ', 2000)); UPDATE items SET id = 5 WHERE id = 4; DELETE FROM items WHERE id = 3; COMMIT",
+                "BEGIN; DELETE FROM items; ROLLBACK",
+                "ALTER TYPE sales.status ADD VALUE 'paid' BEFORE 'shipped'",
+                "UPDATE items SET status = 'paid' WHERE id = 5",
+                "UPDATE sales.lines SET order_id = -order_id - 1 WHERE order_id < 100",
+                "DELETE FROM sales.lines WHERE number = 1",
+                "UPDATE \"Odd \"\"name\"\"?\" SET \"a b\" = \"a b\" || '!'");
+
+        assertSameRows(
+                "SELECT id, body, note, flag, price, tags, profile, raw, data, day, at, span, uid, padded, address, status, status > 'placed' FROM items");
+        assertSameRows("TABLE sales.lines");
+        assertSameRows("TABLE \"Odd \"\"name\"\"?\"");
+        assertThat(runFollow("compare").requireSuccess()).contains("equal: compared 2006 rows of 3 tables");
+        executeInSource(
+                "BEGIN; UPDATE sales.lines SET quantity = 0; TRUNCATE sales.lines; INSERT INTO sales.lines VALUES (1, 1, '', 7); COMMIT");
+        assertThat(queryAfterSourceWrites("TABLE total")).containsExactly("7");
+        assertThat(runFollow("status").requireSuccess()).contains("phase: following", "in use");
+    }
+
+    @Test
+    void followsSchemaChanges() throws Exception {
+        executeInSource(
+                "CREATE TABLE t (k int PRIMARY KEY, a varchar(3), b int); INSERT INTO t VALUES (1, 'a', 1), (2, 'b', 2)",
+                "CREATE TABLE old (k int PRIMARY KEY)");
+        startFollower();
+
+        executeInSource(
+                "BEGIN; UPDATE t SET b = 0 WHERE k = 1; ALTER TABLE t ADD c text DEFAULT 'it''s', ADD d int[] DEFAULT '{1,2}', ADD e int; INSERT INTO t (k, c) VALUES (3, NULL); COMMIT");
+        assertSameRows("TABLE t");
+        executeInSource(
+                "BEGIN; ALTER TABLE t DROP b, ALTER a TYPE text; ALTER TABLE t RENAME c TO f; UPDATE t SET a = 'longer' WHERE k = 2; COMMIT");
+        assertSameRows("SELECT a, f, * FROM t");
+        executeInSource(
+                "BEGIN; ALTER TABLE t ADD g int DEFAULT 9; DROP TABLE old; ALTER TABLE t RENAME TO old; CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (8); CREATE TABLE scratch (k int); COMMIT");
+        waitForOutput("copying 1 tables");
+        executeInSource("INSERT INTO t VALUES (9)");
+
+        assertSameRows("TABLE t");
+        assertSameRows("TABLE old");
+        assertThat(readFollowerLog()).contains("\"scratch\" has no primary key, so it is not followed");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE t ADD r float8 DEFAULT random() | volatile default
+            ALTER TABLE t ALTER v TYPE numeric USING v * 100 | rewritten with a change of its column
+            ALTER TABLE t DROP v, ADD v numeric | replaced or changed twice
+            UPDATE t SET v = 'NaN' | NaN
+            """)
+    void stopsBeforeAWrongRowAndResumesWithANewCopy(String change, String expectedMessage) throws Exception {
+        executeInSource("CREATE TABLE t (k int PRIMARY KEY, v numeric); INSERT INTO t VALUES (1, 1)");
+        startFollower();
+
+        executeInSource("BEGIN; " + change + "; INSERT INTO t (k, v) VALUES (2, 2); COMMIT");
+
+        assertThat(waitForExit(2)).contains("\"t\"", expectedMessage);
+        assertThat(queryCluster("TABLE t")).containsExactly("1|1");
+        executeInSource("UPDATE t SET v = 3 WHERE v = 'NaN'");
+        cluster.execute("ALTER TABLE t SET (followed = false); DROP TABLE t CASCADE");
+        startFollower();
+        waitForOutput("following 1 tables");
+        assertSameRows("TABLE t");
+    }
+
+    @Test
+    void refusesATableWithoutKeyAndASlotThatHasMoved() throws Exception {
+        executeInSource("CREATE TABLE t (k int PRIMARY KEY); CREATE TABLE log (line text)");
+        launchFollower();
+        assertThat(waitForExit(2)).contains("\"log\" has no primary key", "--exclude-table");
+        startFollower("--exclude-table", "log");
+        follower.destroyForcibly().waitFor();
+
+        executeInSource(
+                "UPDATE log SET line = ''; INSERT INTO t VALUES (1)",
+                "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots",
+                "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots");
+        launchFollower("--exclude-table", "log");
+
+        assertThat(waitForExit(2)).contains("has been advanced beyond");
+    }
+
+    @Test
+    void comparisonNamesEachDifferingRow() throws Exception {
+        loadSource();
+        startFollower();
+        cluster.execute(
+                "SET lockstep.follower = on",
+                "UPDATE items SET price = 12.51 WHERE id = 1",
+                "DELETE FROM sales.lines WHERE order_id = 7 AND number = 2",
+                "INSERT INTO sales.lines VALUES (-5, 0, NULL, NULL)");
+
+        Commands.Result result = runFollow("compare");
+
+        assertThat(result.exitCode()).as(result.output()).isEqualTo(1);
+        assertThat(result.output().lines().filter(line -> line.contains("differs")))
+                .containsExactlyInAnyOrder(
+                        "\"public\".\"items\" differs in the row [1]",
+                        "\"sales\".\"lines\" differs in the row [7, 2]",
+                        "\"sales\".\"lines\" differs in the row [-5, 0]");
+    }
+
+    @Test
+    void cutoverAddsDefinitionsAndMovesTheWrites() throws Exception {
+        executeInSource("""
+                CREATE TABLE customers (id serial PRIMARY KEY, name text NOT NULL DEFAULT 'unnamed' CHECK (name <> ''), tags text[]);
+                CREATE TABLE orders (customer_id int REFERENCES customers ON DELETE CASCADE, id bigint GENERATED ALWAYS AS IDENTITY (START 100),
+                  reference text, PRIMARY KEY (customer_id, id), UNIQUE (customer_id, reference));
+                CREATE INDEX customers_by_name ON customers (name);
+                CREATE INDEX customers_by_tag ON customers USING gin (tags);
+                CREATE MATERIALIZED VIEW order_counts AS SELECT customer_id, count(*) FROM orders GROUP BY customer_id""");
+        startFollower();
+        executeInSource(
+                "INSERT INTO customers (name) VALUES ('Ann'), ('Bo'); INSERT INTO orders (customer_id, reference) VALUES (1, 'r')");
+        assertFails(() -> cluster.execute("INSERT INTO customers VALUES (9)"), "55000");
+        Commands.Result refusal = runFollow("cutover");
+        assertThat(refusal.exitCode()).isEqualTo(2);
+        assertThat(refusal.output()).contains("customers_by_tag").doesNotContain("customers_by_name");
+        executeInSource("INSERT INTO customers (name) VALUES ('Cy')");
+
+        runFollow("cutover", "--skip-unsupported").requireSuccess();
+
+        assertThat(waitForExit(0)).contains("stopped, because of the cutover");
+        assertFails(() -> executeInSource("DELETE FROM orders"), "25006");
+        assertThat(queryCluster("INSERT INTO customers DEFAULT VALUES RETURNING id, name"))
+                .containsExactly("4|unnamed");
+        assertThat(queryCluster("INSERT INTO orders (customer_id) VALUES (1) RETURNING id"))
+                .containsExactly("101");
+        assertFails(() -> cluster.execute("INSERT INTO customers (name) VALUES (NULL)"), "23502");
+        assertFails(() -> cluster.execute("INSERT INTO customers (name) VALUES ('')"), "23514");
+        assertFails(() -> cluster.execute("INSERT INTO orders (customer_id) VALUES (77)"), "23503");
+        assertFails(() -> cluster.execute("INSERT INTO orders (customer_id, reference) VALUES (1, 'r')"), "23505");
+        assertThat(queryCluster("SELECT indexname FROM pg_indexes")).contains("customers_by_name");
+        assertThat(queryCluster("SELECT lockstep.wait_for_lsn('FF/0'), count(*) FROM order_counts"))
+                .containsExactly("|1");
+        runFollow("cutover").requireSuccess();
+    }
+
+    private static void assertFails(ThrowingCallable call, String sqlState) {
+        assertThatThrownBy(call)
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo(sqlState));
+    }
+}
