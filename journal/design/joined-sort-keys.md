@@ -57,12 +57,4 @@ With 20,000 customers and 4 million orders, on four cores of a busy machine, one
 
 The filtered view misses the target of 100 ms. Its 266 customers with at least 512 orders hold 144,000 orders of that product, which are still rewritten.
 
-## What remains
-
-- An aggregate over a joined column, such as a cart's total, is still flat. The same threshold would work: store the rows of small groups and add them up in the read,
-  with code that the audit does not share.
-- A product that is spread over many keys, as in an index on (customer, price), has only small groups. Sorting small keys in the read would remove that fan-out.
-- An index gets one of the two layouts, not both. `CREATE` gives no notice of a fan-out that remains.
-- A filter on large keys still has the fan-out above. Most of those rows fail the filter before and after, and have few distinct (product, quantity, paid price) values, so the projector
-  could test each such group once. A higher threshold would also work, and make reads skip more rows.
-- An index whose groups are always small, such as order lines by the time of their order, pays for the counting and gains nothing. We have not measured that cost.
+[Joining popular rows in the read](read-time-joins.md) replaced both plans, and removed the fan-outs that they left.

@@ -11,6 +11,7 @@ import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.settings.Setting;
 import io.lockstep.gateway.settings.Settings;
 import io.lockstep.pgwire.ScramVerifier;
+import io.lockstep.protocol.layout.FanOuts;
 import io.lockstep.protocol.layout.ViewQueryValidator;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
@@ -18,10 +19,13 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.SortKey;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -57,6 +61,7 @@ final class AdminCommands {
         }
         validateViews(change);
         FollowedTables.checkSchemaChange(session, catalog, change);
+        noteFanOuts(session, catalog, change);
         return session.schema()
                 .applyChange(
                         catalog,
@@ -166,6 +171,44 @@ final class AdminCommands {
         }
         return session.cancellation()
                 .startOperation(() -> session.lane().controller().alterSystem(setting.name(), setting.value()));
+    }
+
+    private static void noteFanOuts(Session session, Catalog catalog, CatalogChange change) {
+        switch (change) {
+            case CatalogChange.CreateView(View view) ->
+                noteFanOuts(
+                        session,
+                        catalog,
+                        view,
+                        List.of(SortKey.ascending(0)),
+                        "the index on the first column of \"" + view.name() + '"');
+            case CatalogChange.CreateIndex(Index index)
+            when catalog.findRelation(index.relationId()) instanceof View view ->
+                noteFanOuts(session, catalog, view, index.keys(), "index \"" + index.name() + '"');
+            case CatalogChange.ReplaceView(View view) -> {
+                List<Index> indexes = catalog.getIndexes(view.id());
+                if (indexes.isEmpty()) {
+                    noteFanOuts(session, catalog, new CatalogChange.CreateView(view));
+                }
+                indexes.forEach(
+                        index -> noteFanOuts(session, catalog, view, index.keys(), "index \"" + index.name() + '"'));
+            }
+            case CatalogChange.Batch batch -> batch.changes().forEach(part -> noteFanOuts(session, catalog, part));
+            default -> {}
+        }
+    }
+
+    private static void noteFanOuts(
+            Session session, Catalog catalog, View view, List<SortKey> keys, String indexDescription) {
+        Set<String> tableNames =
+                view.isFlat() || view.bindingError() != null || view.columns().isEmpty()
+                        ? Set.of()
+                        : FanOuts.listTables(Plans.inlineViews(view.plan(), catalog), keys);
+        if (!tableNames.isEmpty()) {
+            session.sendNotice(
+                    "a change to a row of %s can rewrite all rows that are joined to it in %s, whose reads wait for that"
+                            .formatted(String.join(" or ", tableNames), indexDescription));
+        }
     }
 
     private static void validateViews(CatalogChange change) {

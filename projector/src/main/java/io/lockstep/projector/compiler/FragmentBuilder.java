@@ -3,6 +3,7 @@ package io.lockstep.projector.compiler;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.lockstep.projector.operator.FanOutBuffer;
+import io.lockstep.projector.operator.GroupTagOperator;
 import io.lockstep.projector.operator.JoinOperator;
 import io.lockstep.projector.operator.KeyEncoder;
 import io.lockstep.projector.operator.MapOperator;
@@ -173,6 +174,16 @@ final class FragmentBuilder {
                 rows.partitionColumns(),
                 resources -> new RankOperator(
                         resources.context(), resources.state(), rows.createOperator(resources), window, maxRank));
+    }
+
+    Fragment tagLargeGroups(Fragment input, Plan.TagLargeGroups node) {
+        Fragment rows = collocate(input, node.groupColumns());
+        return new Fragment(
+                rows.depth(),
+                input.types(),
+                rows.partitionColumns(),
+                resources -> new GroupTagOperator(
+                        resources.context(), resources.state(), rows.createOperator(resources), node));
     }
 
     /** The last column of {@code input} is the array. */

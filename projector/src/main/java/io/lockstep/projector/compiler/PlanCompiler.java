@@ -74,6 +74,7 @@ final class PlanCompiler {
                 compileProjection(project.input(), nullUnused(project.expressions(), used), clustering);
             case Plan.Join join -> compileJoin(join, used, clustering);
             case Plan.Aggregate aggregate -> compileAggregate(aggregate, used);
+            case Plan.TagLargeGroups node -> compileTags(node, used);
             case Plan.Distinct distinct ->
                 builder.aggregate(compile(distinct.input()), plan.types().size(), List.of());
             case Plan.UnionAll union ->
@@ -211,6 +212,15 @@ final class PlanCompiler {
         List<Expression> columns = new ArrayList<>(firstRows.getColumns());
         columns.add(new Expression.Literal(1L, SqlType.BIGINT));
         return builder.project(firstRows, columns);
+    }
+
+    private Fragment compileTags(Plan.TagLargeGroups node, BitSet used) {
+        BitSet stored = (BitSet) used.clone();
+        node.groupColumns().forEach(stored::set);
+        stored.set(node.types().size() - 1);
+        Fragment rows = compileProjection(node.input(), nullUnused(Plans.getColumnReferences(node), stored), List.of());
+        return builder.tagLargeGroups(
+                node.input() instanceof Plan.TagLargeGroups ? rows : builder.pairUpdates(rows, false), node);
     }
 
     private Fragment compileUnnest(Plan.Unnest unnest, BitSet used) {

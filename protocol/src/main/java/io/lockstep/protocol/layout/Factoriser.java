@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the joins of a plan that can be deferred to read time, so that a change of the joined row is one write. */
 final class Factoriser {
     /** Inlining projections can grow an expression exponentially with the depth of views on views. */
-    private static final int MAX_EXPRESSION_NODES = 500;
+    static final int MAX_EXPRESSION_NODES = 500;
 
     /** Bounds the work of a new index, which event loops repeat wherever it runs. */
     private static final int MAX_STEP_COUNT = 1000;
@@ -163,7 +163,7 @@ final class Factoriser {
     }
 
     /** A filtered inner lookup would make a read skip an unbounded number of spine rows. */
-    private static boolean isSelective(Plan plan) {
+    static boolean isSelective(Plan plan) {
         return switch (plan) {
             case Plan.Filter _, Plan.Limit _ -> true;
             case Plan.Project _, Plan.Join _ -> Plans.getInputs(plan).stream().anyMatch(Factoriser::isSelective);
@@ -178,7 +178,7 @@ final class Factoriser {
                 && uniqueKeys.isUnique(join.left(), join.leftKeys());
     }
 
-    private static Plan swapInputs(Plan.Join join) {
+    static Plan swapInputs(Plan.Join join) {
         int leftWidth = join.left().types().size();
         int rightWidth = join.right().types().size();
         List<Expression> outputs = Plans.getColumnReferences(join).stream()

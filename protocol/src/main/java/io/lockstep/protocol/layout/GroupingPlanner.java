@@ -1,13 +1,13 @@
 package io.lockstep.protocol.layout;
 
 import com.google.common.collect.Lists;
+import io.lockstep.protocol.layout.Grouping.RowKind;
+import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
-import io.lockstep.sql.plan.UniqueKeys;
-import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -18,44 +18,69 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans a layout with a {@link Grouping}. The spine is an ordinary plan: it counts the rows of each group, joins the groups
- * to the lookups, and gives the joined keys only to the rows of small groups. So a change of a lookup rewrites one
- * entry of a large group.
+ * Plans an index that is sorted or filtered by columns of lookups, so that a change of a lookup rewrites few rows and a read
+ * visits few. Three tests divide the rows, each among those that the previous one has left:
+ *
+ * <ol>
+ *   <li>If few rows reference the same lookup row, the projector joins them.
+ *   <li>If an index key has few rows, the read joins, filters and sorts them.
+ *   <li>If a {@link Grouping group} has many rows, the projector joins one entry for it. It joins the rows of the others.
+ * </ol>
+ *
+ * See journal/design/read-time-joins.md.
  */
 final class GroupingPlanner {
+    /** The tag of the rows that reach the third test. The other tags are the codes of {@link RowKind}. */
+    private static final int LARGE_KEY_TAG = RowKind.FLAT_ROW.getCode() + 1;
+
+    /** The first two tests share a threshold, so that a lookup row which only one key references is never left to the read. */
+    private static final int KEY_THRESHOLD_FACTOR = 2;
+
+    /** A group entry then saves at least 31 rewritten rows by default, for one seek of a read. */
+    private static final int GROUP_THRESHOLD_DIVISOR = 16;
+
     /** The layout without the joined keys. */
     private final IndexLayout base;
 
-    private final Grouping grouping;
+    private final int prefixLength;
+    private final List<SortKey> joinedKeys;
+    private final List<Expression> joinedValues;
     private final List<Integer> neededLookups;
+    private final List<Integer> prefixColumns;
+    private final List<Integer> groupColumns;
 
-    /** The distinct spine columns of the prefix, and then the group columns. */
+    /** The prefix columns, and then the group columns. */
     private final List<Integer> identityColumns;
 
-    private GroupingPlanner(IndexLayout base, int prefixLength, List<Expression> joinedKeys) {
+    private GroupingPlanner(IndexLayout base, int prefixLength, List<SortKey> joinedKeys) {
         this.base = base;
-        neededLookups = LookupJoins.listNeededLookups(base, joinedKeys);
-        List<Integer> prefixColumns = base.keys().stream()
+        this.prefixLength = prefixLength;
+        this.joinedKeys = joinedKeys;
+        joinedValues =
+                joinedKeys.stream().map(key -> base.outputs().get(key.column())).toList();
+        List<Expression> joined =
+                Stream.concat(joinedValues.stream(), Stream.of(base.filter())).toList();
+        neededLookups = LookupJoins.listNeededLookups(base, joined);
+        prefixColumns = base.keys().stream()
                 .limit(prefixLength)
                 .map(SortKey::column)
                 .distinct()
                 .toList();
-        BitSet usedColumns = Expressions.addReferencedColumns(new BitSet(), joinedKeys);
+        BitSet usedColumns = Expressions.addReferencedColumns(new BitSet(), joined);
         neededLookups.forEach(
                 index -> base.lookups().get(index).referenceColumns().forEach(usedColumns::set));
         prefixColumns.forEach(usedColumns::clear);
-        grouping = new Grouping(
-                prefixLength,
-                joinedKeys,
-                usedColumns.get(0, base.spineColumnCount()).stream().boxed().toList());
-        identityColumns = Stream.concat(prefixColumns.stream(), grouping.groupColumns().stream())
-                .toList();
+        groupColumns =
+                usedColumns.get(0, base.spineColumnCount()).stream().boxed().toList();
+        identityColumns =
+                Stream.concat(prefixColumns.stream(), groupColumns.stream()).toList();
     }
 
-    /** Returns null if no key after the first comes from a lookup, or if no group can have several rows. */
+    /** Returns null if neither a filter nor a key after the first uses a lookup that can fan out. */
     static @Nullable IndexLayout planLayout(
             Plan query, List<SortKey> keys, int viewPartitionCount, long minLargeRowCount) {
-        IndexLayout unsorted = keys.size() < 2 ? null : planBase(query, keys.subList(0, 1), viewPartitionCount);
+        IndexLayout unsorted =
+                keys.isEmpty() ? null : FilterLifter.planLayout(query, keys.subList(0, 1), viewPartitionCount);
         if (unsorted == null) {
             return null;
         }
@@ -64,134 +89,122 @@ final class GroupingPlanner {
                         unsorted, unsorted.outputs().get(keys.get(position).column())))
                 .boxed()
                 .toList();
-        if (joinedPositions.isEmpty()) {
-            return null;
-        }
+        int start = joinedPositions.isEmpty() ? 1 : joinedPositions.getFirst();
+        int end = joinedPositions.isEmpty() ? 1 : joinedPositions.getLast() + 1;
         List<SortKey> baseKeys = new ArrayList<>(keys);
-        List<SortKey> joinedKeys = List.copyOf(keys.subList(joinedPositions.getFirst(), joinedPositions.getLast() + 1));
-        baseKeys.subList(joinedPositions.getFirst(), joinedPositions.getLast() + 1)
-                .clear();
-        IndexLayout base = planBase(query, baseKeys, viewPartitionCount);
+        baseKeys.subList(start, end).clear();
+        IndexLayout base = FilterLifter.planLayout(query, baseKeys, viewPartitionCount);
         if (base == null) {
             return null;
         }
-        var planner = new GroupingPlanner(
-                base,
-                joinedPositions.getFirst(),
-                joinedKeys.stream().map(key -> base.outputs().get(key.column())).toList());
-        return planner.isApplicable() ? planner.buildLayout(joinedKeys, minLargeRowCount) : null;
-    }
-
-    private static @Nullable IndexLayout planBase(Plan query, List<SortKey> keys, int viewPartitionCount) {
-        return IndexLayout.canPlanLookups(query, keys)
-                ? LayoutPlanner.planLayout(
-                        query, keys, false, viewPartitionCount, LayoutPlanner.FallibleExpressions.STORE_NONE)
-                : null;
+        var planner = new GroupingPlanner(base, start, List.copyOf(keys.subList(start, end)));
+        return planner.isApplicable() ? planner.buildLayout(minLargeRowCount) : null;
     }
 
     private boolean isApplicable() {
-        List<Expression> identity = selectIdentity();
         List<Integer> keyColumns = Lists.transform(base.keys(), SortKey::column);
-        // The error of a stored column needs the row's index key, which the rows of a large group lack.
+        // The error of a stored column needs the row's index key, which rows lack until they are joined.
         boolean storesFallibleColumn = IntStream.range(0, base.spineColumnCount())
                 .anyMatch(column -> !keyColumns.contains(column)
                         && !identityColumns.contains(column)
                         && Expressions.canFail(base.spine().expressions().get(column)));
-        return grouping.joinedKeys().stream().anyMatch(key -> LookupJoins.usesLookup(base, key))
+        boolean usesLookup = hasFilter() || joinedValues.stream().anyMatch(key -> LookupJoins.usesLookup(base, key));
+        return usesLookup
                 && !storesFallibleColumn
-                && identity.stream().map(Expression::type).allMatch(LookupJoins::canGroupBy)
-                && !new UniqueKeys().isUnique(base.spine(), identity);
+                && neededLookups.stream().anyMatch(index -> LookupJoins.canFanOut(base, index));
     }
 
-    private List<Expression> selectIdentity() {
-        return identityColumns.stream()
-                .map(Plans.getColumnReferences(base.spine())::get)
-                .toList();
+    private boolean hasFilter() {
+        return !base.filter().equals(Expressions.TRUE);
     }
 
-    private IndexLayout buildLayout(List<SortKey> joinedKeys, long minLargeRowCount) {
+    private boolean canHaveGroups() {
+        return identityColumns.stream().map(base.spine().types()::get).allMatch(LookupJoins::canGroupBy)
+                && !LookupJoins.isUnique(base, identityColumns);
+    }
+
+    private IndexLayout buildLayout(long minLargeRowCount) {
         int baseWidth = base.spineColumnCount();
         IntUnaryOperator shift = column -> column < baseWidth ? column : column + joinedKeys.size() + 1;
         UnaryOperator<Expression> shiftColumns = expression -> Expressions.remapColumns(expression, shift);
         List<SortKey> keys = new ArrayList<>(base.keys());
         for (int i = 0; i < joinedKeys.size(); i++) {
-            keys.add(grouping.prefixLength() + i, joinedKeys.get(i).withColumn(baseWidth + i));
+            keys.add(prefixLength + i, joinedKeys.get(i).withColumn(baseWidth + i));
         }
-        List<IndexLayout.Lookup> lookups = base.lookups().stream()
-                .map(lookup -> new IndexLayout.Lookup(
-                        lookup.plan(),
-                        lookup.referenceColumns().stream()
-                                .map(shift::applyAsInt)
-                                .toList(),
-                        lookup.isInner(),
-                        lookup.distribution()))
-                .toList();
-        Plan groups = LookupJoins.classifyGroups(base.spine(), selectIdentity(), minLargeRowCount);
-        Plan spine = new Plan.UnionAll(List.of(planRows(groups), planGroupEntries(groups)));
+        Plan spine = joinLookups(tagRows(minLargeRowCount));
         return new IndexLayout(
                 new Plan.Project(spine, Plans.getColumnReferences(spine)),
                 List.copyOf(keys),
-                lookups,
-                base.outputs().stream().map(shiftColumns).toList(),
-                Expressions.TRUE,
+                Plans.mapAll(base.lookups(), lookup -> lookup.remapReferences(shift)),
+                Plans.mapAll(base.outputs(), shiftColumns),
+                shiftColumns.apply(base.filter()),
                 base.spine(),
-                new Grouping(
-                        grouping.prefixLength(),
-                        grouping.joinedKeys().stream().map(shiftColumns).toList(),
-                        grouping.groupColumns()));
+                joinedKeys.isEmpty() && !canHaveGroups()
+                        ? null
+                        : new Grouping(prefixLength, Plans.mapAll(joinedValues, shiftColumns), groupColumns),
+                /* aggregation= */ null);
     }
 
-    /** A large group has null for its joined keys, so that the join with its rows does not see them change. */
-    private Plan planRows(Plan groups) {
-        LookupJoins joins = joinLookups(groups);
-        List<Expression> groupColumns = Plans.getColumnReferences(groups);
-        Expression isLarge = groupColumns.getLast();
-        List<Expression> attributes = new ArrayList<>();
-        for (Expression key : Lists.transform(grouping.joinedKeys(), joins::resolve)) {
-            attributes.add(LookupJoins.createCase(new Expression.Not(isLarge), key, LookupJoins.createNull(key)));
+    private Plan tagRows(long minLargeRowCount) {
+        long minKeyRowCount = KEY_THRESHOLD_FACTOR * minLargeRowCount;
+        int readTag = RowKind.UNSORTED_ROW.getCode();
+        Plan rows = tagHeavyReferences(minKeyRowCount);
+        // A read of one first key must skip few rows, whatever its later keys are.
+        List<Integer> keyColumns = hasFilter() ? prefixColumns.subList(0, 1) : prefixColumns;
+        if (!LookupJoins.isUnique(base, keyColumns)) {
+            rows = new Plan.TagLargeGroups(
+                    rows, List.copyOf(keyColumns), minKeyRowCount, readTag, LARGE_KEY_TAG, /* addsSummary= */ false);
         }
-        attributes.add(LookupJoins.createCase(
-                isLarge, createKind(Grouping.RowKind.GROUP_ROW), createKind(Grouping.RowKind.FLAT_ROW)));
-        int attributeCount = attributes.size();
-        groupColumns.stream()
-                .limit(identityColumns.size())
-                .map(LookupJoins::createNullSafeKey)
-                .forEach(attributes::add);
-        Plan right = new Plan.Project(joins.getPlan(), attributes);
-        Plan joined = new Plan.Join(
-                Plan.JoinKind.INNER,
-                base.spine(),
-                right,
-                selectIdentity().stream().map(LookupJoins::createNullSafeKey).toList(),
-                Plans.getColumnReferences(right).stream().skip(attributeCount).toList(),
-                Expressions.TRUE);
+        return canHaveGroups()
+                ? new Plan.TagLargeGroups(
+                        rows,
+                        identityColumns,
+                        Math.max(2, minLargeRowCount / GROUP_THRESHOLD_DIVISOR),
+                        LARGE_KEY_TAG,
+                        RowKind.GROUP_ROW.getCode(),
+                        /* addsSummary= */ true)
+                : rows;
+    }
+
+    /** The spine cannot count the references to a lookup that has no key or follows another, so all rows then count as heavy. */
+    private Plan tagHeavyReferences(long minRowCount) {
+        int lightTag = RowKind.FLAT_ROW.getCode();
+        int heavyTag = RowKind.UNSORTED_ROW.getCode();
+        if (!neededLookups.stream().allMatch(index -> LookupJoins.isReferencedBySpine(base, index))) {
+            return LookupJoins.appendColumn(base.spine(), LookupJoins.createTag(heavyTag));
+        }
+        Plan rows = LookupJoins.appendColumn(base.spine(), LookupJoins.createTag(lightTag));
+        for (List<Integer> references : neededLookups.stream()
+                .filter(index -> LookupJoins.canFanOut(base, index))
+                .map(index -> base.lookups().get(index).referenceColumns())
+                .distinct()
+                .toList()) {
+            rows = new Plan.TagLargeGroups(rows, references, minRowCount, lightTag, heavyTag, /* addsSummary= */ false);
+        }
+        return rows;
+    }
+
+    /** Returns the spine. The rows that the projector does not join pass the filter, and have null for their joined keys. */
+    private Plan joinLookups(Plan rows) {
+        Expression isJoined = new Expression.Or(List.of(
+                LookupJoins.compareTag(rows, ComparisonOperator.GREATER_OR_EQUAL, RowKind.FLAT_ROW.getCode()),
+                LookupJoins.compareTag(rows, ComparisonOperator.EQUAL, RowKind.GROUP_ENTRY.getCode())));
+        var joins = new LookupJoins(base, rows);
+        neededLookups.forEach(index -> joins.joinLookupIf(index, isJoined));
+        Expression isAccepted =
+                LookupJoins.combineInOrder(List.of(joins.getMatchCondition(), joins.resolve(base.filter())));
+        List<Expression> columns = new ArrayList<>(Plans.getColumnReferences(rows));
+        Expression tag = columns.removeLast();
+        for (Expression key : Lists.transform(joinedValues, joins::resolve)) {
+            columns.add(LookupJoins.createCase(isJoined, key, LookupJoins.createNull(key)));
+        }
+        RowKind firstFlatKind = joinedKeys.isEmpty() ? RowKind.UNSORTED_ROW : RowKind.FLAT_ROW;
+        columns.add(LookupJoins.createCase(
+                LookupJoins.compareTag(rows, ComparisonOperator.GREATER_OR_EQUAL, firstFlatKind.getCode()),
+                LookupJoins.createTag(RowKind.FLAT_ROW.getCode()),
+                tag));
         return new Plan.Project(
-                joined,
-                Plans.getColumnReferences(joined).stream()
-                        .limit(base.spineColumnCount() + attributeCount)
-                        .toList());
-    }
-
-    private Plan planGroupEntries(Plan groups) {
-        List<Expression> groupColumns = Plans.getColumnReferences(groups);
-        LookupJoins joins = joinLookups(new Plan.Filter(groups, groupColumns.getLast()));
-        List<Expression> columns =
-                new ArrayList<>(Lists.transform(base.spine().expressions(), LookupJoins::createNull));
-        for (int i = 0; i < identityColumns.size(); i++) {
-            columns.set(identityColumns.get(i), groupColumns.get(i));
-        }
-        columns.addAll(Lists.transform(grouping.joinedKeys(), joins::resolve));
-        columns.add(createKind(Grouping.RowKind.GROUP_ENTRY));
-        return new Plan.Project(joins.getPlan(), columns);
-    }
-
-    private LookupJoins joinLookups(Plan groups) {
-        var joins = new LookupJoins(base, groups, identityColumns);
-        neededLookups.forEach(joins::joinLookup);
-        return joins;
-    }
-
-    private static Expression createKind(Grouping.RowKind kind) {
-        return new Expression.Literal((long) kind.getCode(), SqlType.INTEGER);
+                new Plan.Filter(joins.getPlan(), LookupJoins.createCase(isJoined, isAccepted, Expressions.TRUE)),
+                columns);
     }
 }

@@ -8,6 +8,7 @@ import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param filter selects the combined rows that belong to the view
  * @param referencingRows has the leading columns of {@code spine} and at least its references to lookups, and may be
  *     cheaper to compute
- * @param grouping set if the index is sorted by columns of lookups
+ * @param grouping set if the index is sorted or filtered by columns of lookups
+ * @param aggregation set if reads compute aggregates
  */
 public record IndexLayout(
         Plan.Project spine,
@@ -28,9 +30,10 @@ public record IndexLayout(
         List<Expression> outputs,
         Expression filter,
         Plan.@Nullable Project referencingRows,
-        @Nullable Grouping grouping) {
+        @Nullable Grouping grouping,
+        @Nullable Aggregation aggregation) {
     public IndexLayout(Plan.Project spine, List<SortKey> keys, List<Lookup> lookups, List<Expression> outputs) {
-        this(spine, keys, lookups, outputs, Expressions.TRUE, null, null);
+        this(spine, keys, lookups, outputs, Expressions.TRUE, null, null, null);
     }
 
     /** Which rows of a lookup each view partition holds. */
@@ -53,6 +56,11 @@ public record IndexLayout(
      */
     public record Lookup(
             Plan.Project plan, List<Integer> referenceColumns, boolean isInner, Distribution distribution) {
+        Lookup remapReferences(IntUnaryOperator mapper) {
+            return new Lookup(
+                    plan, referenceColumns.stream().map(mapper::applyAsInt).toList(), isInner, distribution);
+        }
+
         public int valueColumnCount() {
             return plan.expressions().size() - referenceColumns.size();
         }
@@ -61,7 +69,7 @@ public record IndexLayout(
     /**
      * Returns the layout for a new index on the output columns {@code keys} of {@code query}, which its dataflow stores.
      *
-     * @param minLargeRowCount the rows from which a group of the index is not rewritten, or a key is not filtered in reads
+     * @param minLargeRowCount the rows that count as many, from which the planners derive their thresholds
      */
     public static IndexLayout choose(
             Plan query, List<SortKey> keys, boolean isFlat, int viewPartitionCount, long minLargeRowCount) {
@@ -72,12 +80,12 @@ public record IndexLayout(
         IndexLayout chosen = GroupingPlanner.planLayout(query, keys, viewPartitionCount, minLargeRowCount);
         chosen = chosen != null
                 ? chosen
-                : ReadFilterPlanner.planLayout(query, keys, viewPartitionCount, minLargeRowCount);
+                : AggregationPlanner.planLayout(query, keys, viewPartitionCount, minLargeRowCount);
         return chosen != null ? chosen : plain;
     }
 
     /**
-     * Returns the layout with neither {@link #filter} nor {@link #grouping}. Dataflows that earlier releases started store
+     * Returns the layout without {@link #filter}, {@link #grouping} and {@link #aggregation}. Dataflows that earlier releases started store
      * no layout and have this one, so its result must not change.
      */
     public static IndexLayout plan(Plan query, List<SortKey> keys, boolean isFlat, int viewPartitionCount) {
@@ -103,6 +111,11 @@ public record IndexLayout(
 
     private static boolean containsJoin(Plan plan) {
         return plan instanceof Plan.Join || Plans.getInputs(plan).stream().anyMatch(IndexLayout::containsJoin);
+    }
+
+    /** Returns whether the stored keys of the spine's rows are the keys of the view's rows. */
+    public boolean storesViewRows() {
+        return grouping == null && aggregation == null;
     }
 
     public Plan.Project getReferencingRows() {

@@ -26,13 +26,15 @@ public final class LayoutPrinter {
                     + listColumns(layout, i, columnNames));
         }
         Grouping grouping = layout.grouping();
-        if (grouping != null) {
-            lines.add("Sort keys from lookups (large groups are merged in the read): "
+        if (grouping != null && !grouping.joinedKeys().isEmpty()) {
+            lines.add("Sort keys from lookups (the read sorts small keys and merges large groups): "
                     + grouping.joinedKeys().stream()
                             .map(key -> columnNames.get(layout.outputs().indexOf(key)))
                             .collect(Collectors.joining(", ")));
         }
-        if (!layout.filter().equals(Expressions.TRUE)) {
+        if (layout.aggregation() != null) {
+            lines.add("Aggregates over lookups (computed in the read for groups with few rows)");
+        } else if (!layout.filter().equals(Expressions.TRUE)) {
             lines.add("Filter on lookups (applied in the read for keys with few rows)");
         }
         return lines;

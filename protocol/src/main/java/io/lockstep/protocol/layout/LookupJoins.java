@@ -4,16 +4,17 @@ import com.google.common.collect.Lists;
 import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
-import io.lockstep.sql.function.AggregateFunction;
-import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.Repeatability;
+import io.lockstep.sql.plan.UniqueKeys;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Builds a plan in which the projector computes a part of the combined row of a layout, by joining its lookups. */
 final class LookupJoins {
@@ -27,16 +28,13 @@ final class LookupJoins {
 
     private Plan plan;
 
-    /** The leading columns of {@code input} are the {@code spineColumns} of {@code layout}. */
-    LookupJoins(IndexLayout layout, Plan input, List<Integer> spineColumns) {
+    /** The leading columns of {@code input} are those of the spine of {@code layout}. */
+    LookupJoins(IndexLayout layout, Plan input) {
         this.layout = layout;
         plan = input;
         combinedRow = new ArrayList<>(Collections.nCopies(
                 layout.getLookupOffset(layout.lookups().size()), new Expression.Literal(null, SqlType.UNKNOWN)));
-        for (int i = 0; i < spineColumns.size(); i++) {
-            combinedRow.set(
-                    spineColumns.get(i), new Expression.Column(i, input.types().get(i)));
-        }
+        Collections.copy(combinedRow, Plans.getColumnReferences(layout.spine()));
     }
 
     /**
@@ -63,27 +61,51 @@ final class LookupJoins {
         return Expressions.getReferencedColumns(expression).length() > layout.spineColumnCount();
     }
 
-    /** Returns whether {@link #createNullSafeKey} accepts a column of {@code type}. */
+    /** Returns whether one row of the lookup {@code index} can match several rows of the spine. */
+    static boolean canFanOut(IndexLayout layout, int index) {
+        List<Integer> references = layout.lookups().get(index).referenceColumns();
+        return !isReferencedBySpine(layout, index) || !isUnique(layout, references);
+    }
+
+    static boolean isReferencedBySpine(IndexLayout layout, int index) {
+        List<Integer> references = layout.lookups().get(index).referenceColumns();
+        return !references.isEmpty() && references.getFirst() < layout.spineColumnCount();
+    }
+
+    static boolean isUnique(IndexLayout layout, List<Integer> spineColumns) {
+        return new UniqueKeys()
+                .isUnique(
+                        layout.spine(), Lists.transform(spineColumns, Plans.getColumnReferences(layout.spine())::get));
+    }
+
+    /** Returns whether equal values of {@code type} are identical, and can be part of a stored key. */
     static boolean canGroupBy(SqlType type) {
-        return type.hasUniqueRepresentation() && !type.isArray() && !type.is(TypeKind.JSONB);
+        return Repeatability.hasOneSpelling(type) && !type.isArray() && !type.is(TypeKind.JSONB);
     }
 
-    /** Returns a join key under which null matches null. */
-    static Expression createNullSafeKey(Expression column) {
-        return new Expression.ArrayConstructor(List.of(column), column.type().arrayType());
+    static Plan appendColumn(Plan input, Expression column) {
+        return new Plan.Project(
+                input,
+                Stream.concat(Plans.getColumnReferences(input).stream(), Stream.of(column))
+                        .toList());
     }
 
-    /** Returns each distinct value of {@code columns} in {@code rows}, and then whether it occurs at least {@code minRowCount} times. */
-    static Plan classifyGroups(Plan rows, List<Expression> columns, long minRowCount) {
-        var count = new AggregateCall(
-                AggregateFunction.COUNT, List.of(), false, Expressions.TRUE, List.of(), SqlType.BIGINT);
-        Plan counts = new Plan.Aggregate(rows, columns, List.of(count));
-        List<Expression> outputs = new ArrayList<>(Plans.getColumnReferences(counts));
-        outputs.add(new Expression.Comparison(
-                ComparisonOperator.GREATER_OR_EQUAL,
-                outputs.removeLast(),
-                new Expression.Literal(minRowCount, SqlType.BIGINT)));
-        return new Plan.Project(counts, outputs);
+    static Expression createTag(int tag) {
+        return new Expression.Literal((long) tag, SqlType.INTEGER);
+    }
+
+    /** Compares the last column of {@code taggedRows} with {@code tag}. */
+    static Expression compareTag(Plan taggedRows, ComparisonOperator operator, int tag) {
+        return new Expression.Comparison(
+                operator, Plans.getColumnReferences(taggedRows).getLast(), createTag(tag));
+    }
+
+    /** Returns a conjunction that evaluates each of {@code conditions} only if the earlier ones hold. */
+    static Expression combineInOrder(List<Expression> conditions) {
+        return conditions.reversed().stream()
+                .filter(condition -> !condition.equals(Expressions.TRUE))
+                .reduce((later, earlier) -> createCase(earlier, later, Expressions.FALSE))
+                .orElse(Expressions.TRUE);
     }
 
     static Expression createCase(Expression condition, Expression result, Expression otherwise) {
@@ -104,20 +126,28 @@ final class LookupJoins {
         addJoin(
                 index,
                 lookup.isInner() ? Plan.JoinKind.INNER : Plan.JoinKind.LEFT,
+                lookup.plan(),
                 Lists.transform(lookup.referenceColumns(), combinedRow::get));
     }
 
-    /** Joins a lookup that has a key to the rows that satisfy {@code condition}, and keeps all rows. */
+    /** Joins a lookup to the rows that satisfy {@code condition}, and keeps all rows. The join stores only the former. */
     void joinLookupIf(int index, Expression condition) {
         IndexLayout.Lookup lookup = layout.lookups().get(index);
         int keyColumn = plan.types().size();
+        List<Expression> references = Lists.transform(lookup.referenceColumns(), combinedRow::get);
+        Plan right = lookup.plan();
+        if (references.isEmpty()) {
+            references = List.of(Expressions.TRUE);
+            right = new Plan.Project(
+                    right,
+                    Stream.concat(references.stream(), Plans.getColumnReferences(right).stream())
+                            .toList());
+        }
         addJoin(
                 index,
                 Plan.JoinKind.LEFT,
-                lookup.referenceColumns().stream()
-                        .map(combinedRow::get)
-                        .map(reference -> createCase(condition, reference, createNull(reference)))
-                        .toList());
+                right,
+                Lists.transform(references, reference -> createCase(condition, reference, createNull(reference))));
         if (lookup.isInner()) {
             matchConditions.add(new Expression.Not(
                     new Expression.IsNull(Plans.getColumnReferences(plan).get(keyColumn))));
@@ -134,15 +164,15 @@ final class LookupJoins {
         return Expressions.substituteColumns(expression, combinedRow);
     }
 
-    private void addJoin(int index, Plan.JoinKind kind, List<Expression> references) {
+    private void addJoin(int index, Plan.JoinKind kind, Plan right, List<Expression> references) {
         IndexLayout.Lookup lookup = layout.lookups().get(index);
         int firstValueColumn = plan.types().size() + references.size();
         plan = new Plan.Join(
                 kind,
                 plan,
-                lookup.plan(),
+                right,
                 List.copyOf(references),
-                List.copyOf(Plans.getColumnReferences(lookup.plan()).subList(0, references.size())),
+                List.copyOf(Plans.getColumnReferences(right).subList(0, references.size())),
                 Expressions.TRUE);
         List<Expression> columns = Plans.getColumnReferences(plan);
         for (int i = 0; i < lookup.valueColumnCount(); i++) {

@@ -109,6 +109,7 @@ final class OperatorFactory {
         }
         return switch (plan) {
             case Plan.Scan scan -> throw new IllegalStateException("scan of " + scan.name() + " has no normal form");
+            case Plan.TagLargeGroups _ -> throw new IllegalStateException("only an index layout can tag groups");
             case Plan.Values node -> createValues(node);
             case Plan.Unnest node -> new UnnestOperator(task, appendColumns(node.input(), List.of(node.array())));
             case Plan.Filter node -> createFilter(node);

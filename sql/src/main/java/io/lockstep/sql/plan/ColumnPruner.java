@@ -76,7 +76,8 @@ final class ColumnPruner {
                 Pruned input = prune(limit.input(), required);
                 yield new Pruned(new Plan.Limit(input.plan(), limit.count(), limit.offset()), input.kept());
             }
-            case Plan.Recursion _ -> new Pruned(Plans.mapInputs(plan, ColumnPruner::prune), getAllColumns(plan));
+            case Plan.Recursion _, Plan.TagLargeGroups _ ->
+                new Pruned(Plans.mapInputs(plan, ColumnPruner::prune), getAllColumns(plan));
             case Plan.Distinct distinct -> new Pruned(new Plan.Distinct(prune(distinct.input())), getAllColumns(plan));
             case Plan.Materialize node -> {
                 // The copies that share rows need the same columns.

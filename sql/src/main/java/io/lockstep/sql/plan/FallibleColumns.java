@@ -17,8 +17,13 @@ final class FallibleColumns {
             case Plan.Join join -> findInJoin(join);
             case Plan.Filter _, Plan.Unnest _, Plan.Distinct _, Plan.Sort _, Plan.UnionAll _ ->
                 Plans.getInputs(plan).stream().map(FallibleColumns::find).collect(BitSet::new, BitSet::or, BitSet::or);
-            case Plan.Scan _, Plan.Values _, Plan.Limit _, Plan.Window _, Plan.Recursion _, Plan.Materialize _ ->
-                new BitSet();
+            case Plan.Scan _,
+                    Plan.Values _,
+                    Plan.Limit _,
+                    Plan.Window _,
+                    Plan.Recursion _,
+                    Plan.Materialize _,
+                    Plan.TagLargeGroups _ -> new BitSet();
         };
     }
 

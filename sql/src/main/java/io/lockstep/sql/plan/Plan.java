@@ -217,6 +217,24 @@ public sealed interface Plan extends EncodedAs<StoredPlan> {
         }
     }
 
+    /**
+     * Changes the last column, an integer tag, from {@code countedTag} to {@code largeTag} in the rows of each group that
+     * has at least {@code minRowCount} rows with {@code countedTag}. It occurs only in index layouts.
+     *
+     * @param addsSummary whether each such group also gets one row that has {@link #SUMMARY_TAG}, and is null outside
+     *     {@code groupColumns}
+     */
+    record TagLargeGroups(
+            Plan input, List<Integer> groupColumns, long minRowCount, int countedTag, int largeTag, boolean addsSummary)
+            implements Plan {
+        public static final int SUMMARY_TAG = 0;
+
+        @Override
+        public List<SqlType> types() {
+            return input.types();
+        }
+    }
+
     private static List<SqlType> concat(List<SqlType> first, List<SqlType> second) {
         return ImmutableList.<SqlType>builder().addAll(first).addAll(second).build();
     }

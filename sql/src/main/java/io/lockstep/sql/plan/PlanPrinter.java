@@ -55,6 +55,7 @@ public final class PlanPrinter {
             case Plan.Aggregate _ -> "Aggregate: " + String.join(", ", getOutputNames(plan));
             case Plan.Materialize node -> node.isShared() ? "Materialize: shared result " + node.id() : "Materialize";
             case Plan.Distinct _ -> "Distinct";
+            case Plan.TagLargeGroups _ -> "Tag Large Groups";
             case Plan.Recursion node -> node.isDistinct() ? "Recursive Union" : "Recursive Union All";
             case Plan.UnionAll _ -> "Union All";
             case Plan.Sort sort -> "Order: " + printer.printKeys(sort.keys());

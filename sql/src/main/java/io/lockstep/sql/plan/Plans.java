@@ -209,6 +209,14 @@ public final class Plans {
             case Plan.Recursion node ->
                 new Plan.Recursion(
                         node.name(), inputs.apply(node.initial()), inputs.apply(node.step()), node.isDistinct());
+            case Plan.TagLargeGroups node ->
+                new Plan.TagLargeGroups(
+                        inputs.apply(node.input()),
+                        node.groupColumns(),
+                        node.minRowCount(),
+                        node.countedTag(),
+                        node.largeTag(),
+                        node.addsSummary());
             case Plan.Distinct node -> new Plan.Distinct(inputs.apply(node.input()));
             case Plan.UnionAll node -> new Plan.UnionAll(mapAll(node.inputs(), inputs));
             case Plan.Sort node -> new Plan.Sort(inputs.apply(node.input()), node.keys());

@@ -56,7 +56,7 @@ public final class Repeatability {
     }
 
     /** Of equal values such as 1.0 and 1.00, an operator keeps the first that arrives. A typmod fixes the scale. */
-    private static boolean hasOneSpelling(SqlType type) {
+    public static boolean hasOneSpelling(SqlType type) {
         return type.is(TypeKind.NUMERIC)
                 ? !type.equals(type.withoutTypmod())
                 : type.hasUniqueRepresentation() && type.hasCanonicalValues() && !type.isPadded();

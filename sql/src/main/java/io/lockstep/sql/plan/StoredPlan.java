@@ -54,6 +54,10 @@ public sealed interface StoredPlan {
 
     record Materialize(Plan input, Plan.Sharing sharing, int id) implements StoredPlan {}
 
+    record TagLargeGroups(
+            Plan input, List<Integer> groupColumns, long minRowCount, int countedTag, int largeTag, boolean addsSummary)
+            implements StoredPlan {}
+
     static StoredPlan fromPlan(Plan plan) {
         return switch (plan) {
             case Plan.TableScan node -> new TableScan(node.table(), node.columns());
@@ -67,6 +71,14 @@ public sealed interface StoredPlan {
                 new Join(node.kind(), node.left(), node.right(), node.leftKeys(), node.rightKeys(), node.residual());
             case Plan.Aggregate node -> new Aggregate(node.input(), node.groupKeys(), node.aggregates());
             case Plan.Materialize node -> new Materialize(node.input(), node.sharing(), node.id());
+            case Plan.TagLargeGroups node ->
+                new TagLargeGroups(
+                        node.input(),
+                        node.groupColumns(),
+                        node.minRowCount(),
+                        node.countedTag(),
+                        node.largeTag(),
+                        node.addsSummary());
             case Plan.Distinct node -> new Distinct(node.input());
             case Plan.UnionAll node -> new UnionAll(node.inputs());
             case Plan.Sort node -> new Sort(node.input(), node.keys());
@@ -90,6 +102,14 @@ public sealed interface StoredPlan {
                         node.kind(), node.left(), node.right(), node.leftKeys(), node.rightKeys(), node.residual());
             case Aggregate node -> new Plan.Aggregate(node.input(), node.groupKeys(), node.aggregates());
             case Materialize node -> new Plan.Materialize(node.input(), node.sharing(), node.id());
+            case TagLargeGroups node ->
+                new Plan.TagLargeGroups(
+                        node.input(),
+                        node.groupColumns(),
+                        node.minRowCount(),
+                        node.countedTag(),
+                        node.largeTag(),
+                        node.addsSummary());
             case Distinct node -> new Plan.Distinct(node.input());
             case UnionAll node -> new Plan.UnionAll(node.inputs());
             case Sort node -> new Plan.Sort(node.input(), node.keys());

@@ -14,13 +14,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Compares indexes that are sorted or filtered by joined columns with their queries, while groups grow and shrink. */
+/** Compares indexes that are sorted, filtered or aggregated by joined columns with their queries, while groups grow and shrink. */
 class JoinedColumnLayoutSimulationTest {
     /** A replica stores such a row in overflow blocks. */
     private static final int WIDE_ROW_BYTES = 9000;
 
     private static final String GROUPED = "Sort keys from lookups";
     private static final String FILTERED = "Filter on lookups";
+    private static final String AGGREGATED = "Aggregates over lookups";
     private static final String ORDERS = " FROM orders o JOIN products p USING (product_id)";
 
     /** The view has the columns (a, b, c, id), of which only the last is unique. {@code layout} is a part of its EXPLAIN. */
@@ -67,6 +68,50 @@ class JoinedColumnLayoutSimulationTest {
                     "SELECT o.seller, o.quantity, p.price, o.id FROM orders o LEFT JOIN products p USING (product_id) WHERE p.price IS NULL OR p.price < o.quantity",
                     "a",
                     "b",
+                    "id"),
+            new View(
+                    FILTERED, "SELECT o.seller, p.price, o.note, o.id" + ORDERS + " WHERE p.price > 0", "a", "id DESC"),
+            new View(
+                    FILTERED,
+                    "SELECT o.seller, 12 / p.price, p.label, o.id" + ORDERS + " WHERE p.price > 0",
+                    "a",
+                    "b",
+                    "id"),
+            new View(
+                    FILTERED,
+                    "SELECT o.seller, p.price, o.note, o.id" + ORDERS + " WHERE p.price <> o.quantity",
+                    "a",
+                    "b DESC",
+                    "id"),
+            new View(GROUPED, "SELECT o.bucket, p.price, o.note, o.id" + ORDERS, "a", "b DESC", "id"),
+            new View(GROUPED, "SELECT o.seller, p.price * o.id, o.note, o.id" + ORDERS, "a", "b", "id"),
+            new View(
+                    GROUPED,
+                    "SELECT o.seller, o.quantity * m.fee, o.note, o.id FROM orders o, (SELECT max(fee) AS fee FROM sellers) m",
+                    "a",
+                    "b",
+                    "id"),
+            new View(
+                    AGGREGATED,
+                    "SELECT o.seller, sum(o.quantity * p.price), max(o.note), o.bucket" + ORDERS + " GROUP BY 1, 4",
+                    "a",
+                    "id DESC"),
+            new View(
+                    AGGREGATED,
+                    "SELECT o.seller, avg(p.price) FILTER (WHERE o.id > 50), count(DISTINCT p.label), o.bucket" + ORDERS
+                            + " WHERE p.price >= o.quantity GROUP BY 1, 4 HAVING count(*) < 3",
+                    "id",
+                    "a"),
+            new View(
+                    AGGREGATED,
+                    "SELECT o.seller, jsonb_agg(p.price ORDER BY o.id DESC), string_agg(p.label, '-' ORDER BY o.id), o.bucket"
+                            + " FROM orders o LEFT JOIN products p USING (product_id) GROUP BY 1, 4",
+                    "a DESC",
+                    "id"),
+            new View(
+                    AGGREGATED,
+                    "SELECT t.seller, t.total + s.fee, t.lowest, t.bucket FROM totals t JOIN sellers s USING (seller)",
+                    "a",
                     "id"));
 
     private Simulation simulation;
@@ -100,6 +145,20 @@ class JoinedColumnLayoutSimulationTest {
                                 + " WHERE p.price > o.quantity AND o.seller > 1",
                         "a",
                         "id"));
+        createView("spread", new View(GROUPED, "SELECT o.seller, p.price, p.label, o.id" + ORDERS, "a", "b", "id"));
+        createView(
+                "drops",
+                new View(
+                        FILTERED,
+                        "SELECT o.seller, p.price, p.label, o.id" + ORDERS + " WHERE p.price < o.quantity",
+                        "a",
+                        "id"));
+        createView(
+                "totals",
+                new View(
+                        AGGREGATED,
+                        "SELECT o.seller, sum(p.price), count(*), min(o.id)" + ORDERS + " GROUP BY 1",
+                        "a"));
         simulation.runFor(Duration.ofSeconds(15));
         var throttle = new FrameThrottle(simulation, /* nanosPerChange= */ 0);
         simulation.network().setInterceptor(throttle);
@@ -109,6 +168,10 @@ class JoinedColumnLayoutSimulationTest {
         assertThat(session.execute("SELECT b, id FROM sorted WHERE a = 1 ORDER BY b DESC, id DESC LIMIT 1"))
                 .isEqualTo("0,3000");
         assertThat(session.execute("SELECT count(*) FROM filtered")).isEqualTo("0");
+        assertThat(session.execute("SELECT count(*), max(b) FROM spread")).isEqualTo("6000,0");
+        assertThat(session.execute("SELECT count(*) FROM drops")).isEqualTo("6000");
+        assertThat(session.execute("SELECT count(*), max(b), sum(c) FROM totals"))
+                .isEqualTo("101,0,6000");
         assertThat(IntStream.range(0, 3).mapToLong(throttle::getChangeCount).sum())
                 .isBetween(1L, 100L);
     }
@@ -123,6 +186,9 @@ class JoinedColumnLayoutSimulationTest {
                         : TuningConfig.fromSeed(seed).withOutputRetentionBytes(1 << 30));
         session.execute(
                 "CREATE MATERIALIZED VIEW sales AS SELECT product_id, sum(quantity) % 3 AS units FROM orders GROUP BY 1");
+        session.execute(
+                "CREATE MATERIALIZED VIEW totals AS SELECT o.seller, o.bucket, sum(p.price::int) AS total, min(p.price) AS lowest"
+                        + ORDERS + " GROUP BY 1, 2");
         changeRows(150);
         IntStream.range(0, VIEWS.size()).forEach(i -> createView("v" + i, VIEWS.get(i)));
         int nonEmptyCount = 0;
@@ -162,7 +228,7 @@ class JoinedColumnLayoutSimulationTest {
                 "SET lockstep.atomicity = 'per_key'",
                 "CREATE TABLE sellers (seller bigint PRIMARY KEY, fee bigint)",
                 "CREATE TABLE products (product_id bigint PRIMARY KEY, seller bigint, price bigint, label text)",
-                "CREATE TABLE orders (id bigint PRIMARY KEY, seller bigint, product_id bigint, quantity bigint, note text)");
+                "CREATE TABLE orders (id bigint PRIMARY KEY, seller bigint, product_id bigint, quantity bigint, note text, bucket bigint)");
     }
 
     private void createView(String name, View view) {
@@ -191,7 +257,7 @@ class JoinedColumnLayoutSimulationTest {
                         """.formatted(simulation.random().nextInt(6), drawSkewed(3), drawValue(4), drawValue(3)));
             } else {
                 session.execute("""
-                        INSERT INTO orders VALUES (%d, %s, %s, %s, repeat('n', %d)) ON CONFLICT (id)
+                        INSERT INTO orders VALUES (%d, %s, %s, %s, repeat('n', %d), %1$d %% 25) ON CONFLICT (id)
                         DO UPDATE SET seller = excluded.seller, product_id = excluded.product_id, quantity = excluded.quantity
                         """.formatted(
                                 simulation.random().nextInt(300),

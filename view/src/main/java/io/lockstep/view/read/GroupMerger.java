@@ -1,132 +1,157 @@
 package io.lockstep.view.read;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Bytes;
-import com.google.common.primitives.Ints;
 import io.lockstep.protocol.layout.Grouping;
 import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.plan.SortKey;
 import io.lockstep.storage.KeyCodec;
-import io.lockstep.view.table.BlockAccess;
 import io.lockstep.view.table.IndexTables;
-import io.lockstep.view.table.RowCursor;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Iterates over a range of an index with a {@link Grouping} in index order. It merges the flat rows with the rows of the
- * large groups, to which it gives their index keys, and opens a group only once the merge has reached its position.
+ * Iterates over a range of an index with a {@link Grouping} in index order. It merges the flat rows with the unsorted rows and
+ * the rows of the large groups, to which it gives their index keys. It opens a group only once the merge has reached its position.
  */
-final class GroupMerger {
+final class GroupMerger implements EntrySource {
     private static final byte[] ENTRY_PREFIX = Grouping.RowKind.GROUP_ENTRY.createKeyPrefix();
     private static final byte[] ROW_PREFIX = Grouping.RowKind.GROUP_ROW.createKeyPrefix();
+    private static final byte[] UNSORTED_PREFIX = Grouping.RowKind.UNSORTED_ROW.createKeyPrefix();
     private static final byte[] FIRST_FLAT_KEY = Grouping.RowKind.FLAT_ROW.createKeyPrefix();
     private static final byte[] EMPTY = {};
+    private static final Comparator<IndexEntry> ENTRY_ORDER =
+            Comparator.comparing(IndexEntry::bytes, Arrays::compareUnsigned);
 
-    /** A run first copies few entries, because most of the groups with equal joined keys contribute nothing to a page. */
-    private static final int FIRST_COPY_COUNT = 4;
+    /** Most of the groups with equal joined keys contribute nothing to a page, so their runs first copy few entries. */
+    private static final int TIED_COPY_COUNT = 4;
 
-    /** An index key of {@code keyLength} bytes, followed by the spine row. */
-    record Entry(byte[] bytes, int keyLength, long weight) {}
+    private static final int UNSORTED_COPY_COUNT = 256;
 
-    private final BlockAccess access;
-    private final RowCursor cursor;
+    private final RangeCopier copier;
+    private final EntryEvaluator evaluator;
+    private final @Nullable ReadProgram keyProgram;
     private final IndexTables tables;
     private final Grouping grouping;
     private final ReadRequest request;
     private final long cut;
-    private final PriorityQueue<Run> openRuns;
-    private final Run unopenedGroups;
-    private long heldBytes;
+    private final Comparator<IndexEntry> order;
+    private final PriorityQueue<EntryRun> openRuns;
+    private final EntryRun unopenedGroups;
+    private final @Nullable EntryRun unsortedRows;
+    private boolean isStarted;
     private long seekWorkBytes;
 
-    private GroupMerger(
-            BlockAccess access,
-            RowCursor cursor,
+    /** {@code keyProgram} computes {@link Grouping#joinedKeys}, and is null if there are none. */
+    GroupMerger(
+            RangeCopier copier,
+            EntryEvaluator evaluator,
+            @Nullable ReadProgram keyProgram,
             IndexTables tables,
-            Grouping grouping,
             ReadRequest request,
             long cut) {
-        this.access = access;
-        this.cursor = cursor;
+        this.copier = copier;
+        this.evaluator = evaluator;
+        this.keyProgram = keyProgram;
         this.tables = tables;
-        this.grouping = grouping;
         this.request = request;
         this.cut = cut;
-        Comparator<Run> order = Comparator.comparing(run -> run.entries.getFirst().bytes, Arrays::compareUnsigned);
-        openRuns = new PriorityQueue<>(request.isReverse() ? order.reversed() : order);
-        // A bound within the rows of a group must not exclude the group's entry.
-        byte[] from = truncateToCommonKeys(request.from());
-        byte[] to = request.to() == null ? EMPTY : truncateToCommonKeys(request.to());
+        grouping = requireNonNull(tables.getLayout().grouping());
+        order = request.isReverse() ? ENTRY_ORDER.reversed() : ENTRY_ORDER;
+        openRuns =
+                new PriorityQueue<>((left, right) -> order.compare(left.entries.getFirst(), right.entries.getFirst()));
+        unopenedGroups = openWidenedRun(ENTRY_PREFIX, grouping.getCommonKeyCount(), RowBatch.CAPACITY);
+        unsortedRows = keyProgram == null
+                ? null
+                : openWidenedRun(UNSORTED_PREFIX, grouping.prefixLength(), UNSORTED_COPY_COUNT);
+    }
+
+    /** Returns whether the range has only flat rows. It overwrites the buffer. */
+    boolean isFlat() {
+        return !unopenedGroups.hasEntry() && (unsortedRows == null || !unsortedRows.hasEntry());
+    }
+
+    /** Opens the stored rows of one kind whose first {@code keyCount} index keys can lie in the range. */
+    private EntryRun openWidenedRun(byte[] kindPrefix, int keyCount, int firstCopyCount) {
+        byte[] to = request.to() == null ? EMPTY : truncateKey(request.to(), keyCount);
         boolean isToExact = request.to() != null && to.length == request.to().length;
-        unopenedGroups = new Run(
-                Bytes.concat(ENTRY_PREFIX, from),
-                isToExact ? Bytes.concat(ENTRY_PREFIX, to) : KeyCodec.prefixEnd(Bytes.concat(ENTRY_PREFIX, to)),
-                ENTRY_PREFIX.length,
-                EMPTY);
+        return copier.openRun(
+                Bytes.concat(kindPrefix, truncateKey(request.from(), keyCount)),
+                isToExact ? Bytes.concat(kindPrefix, to) : KeyCodec.prefixEnd(Bytes.concat(kindPrefix, to)),
+                kindPrefix.length,
+                EMPTY,
+                firstCopyCount);
     }
 
-    /** Returns null if no large group overlaps the range of {@code request}. It overwrites the buffer of {@code access}. */
-    static @Nullable GroupMerger tryOpen(
-            BlockAccess access, RowCursor cursor, IndexTables tables, ReadRequest request, long cut) {
-        Grouping grouping = tables.getLayout().grouping();
-        GroupMerger merger = grouping == null ? null : new GroupMerger(access, cursor, tables, grouping, request, cut);
-        if (merger == null || !merger.unopenedGroups.hasEntry()) {
-            return null;
-        }
-        merger.addRun(merger.new Run(findFlatLowerBound(request.from()), request.to(), 0, EMPTY));
-        return merger;
-    }
-
-    /** Raises a lower bound above the stored keys of the large groups. */
+    /** Raises a lower bound above the stored keys of the other kinds of rows. */
     static byte[] findFlatLowerBound(byte[] from) {
         return Arrays.compareUnsigned(from, FIRST_FLAT_KEY) < 0 ? FIRST_FLAT_KEY : from;
     }
 
-    /** Returns the work of opening groups, which the next page would have to repeat. */
-    long getSeekWorkBytes() {
+    @Override
+    public long getSeekWorkBytes() {
         return seekWorkBytes;
     }
 
-    /** Returns the next row, or null at the end or if the read has missed. It overwrites the buffer. */
-    @Nullable
-    Entry pollEntry() {
+    @Override
+    public @Nullable IndexEntry pollEntry() {
+        if (!isStarted) {
+            isStarted = true;
+            addRun(copier.openRun(findFlatLowerBound(request.from()), request.to(), 0, EMPTY, TIED_COPY_COUNT));
+            if (unsortedRows != null) {
+                addRun(new SortingRun(unsortedRows));
+            }
+        }
         while (unopenedGroups.hasEntry()) {
-            Entry group = unopenedGroups.entries.getFirst();
-            byte[] commonKeys = truncateToCommonKeys(group.bytes);
-            if (!openRuns.isEmpty() && precedes(openRuns.element().entries.getFirst().bytes, commonKeys)) {
+            IndexEntry group = unopenedGroups.entries.getFirst();
+            if (!openRuns.isEmpty()
+                    && precedes(openRuns.element().entries.getFirst().bytes(), group)) {
                 break;
             }
-            long startBytes = access.getWorkBytes();
-            openGroup(unopenedGroups.removeEntry(), commonKeys);
-            seekWorkBytes += access.getWorkBytes() - startBytes;
+            long startBytes = copier.getWorkBytes();
+            openGroup(unopenedGroups.removeEntry());
+            seekWorkBytes += copier.getWorkBytes() - startBytes;
         }
-        Run run = access.hasMissed() ? null : openRuns.poll();
+        EntryRun run = copier.hasMissed() ? null : openRuns.poll();
         if (run == null) {
             return null;
         }
-        Entry entry = run.removeEntry();
+        IndexEntry entry = run.removeEntry();
         addRun(run);
         return entry;
     }
 
-    /** Returns whether the read reaches {@code entry} before every key that starts with {@code commonKeys}. */
-    private boolean precedes(byte[] entry, byte[] commonKeys) {
-        int order = compareToPrefix(entry, commonKeys);
-        return request.isReverse() ? order > 0 : order < 0;
+    /** Returns whether the read reaches {@code entry} before every row of {@code group}. */
+    private boolean precedes(byte[] entry, IndexEntry group) {
+        int length = skipKeys(group.bytes(), grouping.getCommonKeyCount());
+        int comparison = Arrays.compareUnsigned(entry, 0, Math.min(entry.length, length), group.bytes(), 0, length);
+        return request.isReverse() ? comparison > 0 : comparison < 0;
     }
 
-    private void openGroup(Entry group, byte[] commonKeys) {
-        int prefixEnd = skipKeys(group.bytes, grouping.prefixLength());
+    private void openGroup(IndexEntry group) {
+        byte[] commonKeys = truncateKey(group.bytes(), grouping.getCommonKeyCount());
         byte[] storedPrefix = Bytes.concat(
                 ROW_PREFIX,
-                Arrays.copyOf(commonKeys, prefixEnd),
-                Arrays.copyOfRange(group.bytes, commonKeys.length, group.keyLength));
+                truncateKey(commonKeys, grouping.prefixLength()),
+                Arrays.copyOfRange(group.bytes(), commonKeys.length, group.keyLength()));
         byte[] to = request.to() == null
                 ? KeyCodec.prefixEnd(storedPrefix)
                 : toStoredBound(request.to(), commonKeys, storedPrefix);
-        addRun(new Run(toStoredBound(request.from(), commonKeys, storedPrefix), to, storedPrefix.length, commonKeys));
+        boolean isTied =
+                unopenedGroups.hasEntry() && group.hasSamePrefix(unopenedGroups.entries.getFirst(), commonKeys.length);
+        addRun(copier.openRun(
+                toStoredBound(request.from(), commonKeys, storedPrefix),
+                to,
+                storedPrefix.length,
+                commonKeys,
+                isTied ? TIED_COPY_COUNT : Math.clamp(request.limit(), 1, RowBatch.CAPACITY - 1) + 1));
     }
 
     /** Returns the stored key that divides the rows of a group as the index key {@code bound} does. */
@@ -143,8 +168,8 @@ final class GroupMerger {
         return Arrays.compareUnsigned(key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length);
     }
 
-    private byte[] truncateToCommonKeys(byte[] key) {
-        int end = skipKeys(key, grouping.getCommonKeyCount());
+    private byte[] truncateKey(byte[] key, int keyCount) {
+        int end = skipKeys(key, keyCount);
         return end < key.length ? Arrays.copyOf(key, end) : key;
     }
 
@@ -158,72 +183,69 @@ final class GroupMerger {
         return offset;
     }
 
-    private void addRun(Run run) {
+    private void addRun(EntryRun run) {
         if (run.hasEntry()) {
             openRuns.add(run);
         }
     }
 
-    /** A range of stored keys, whose first {@code storedPrefixLength} bytes it replaces by {@code keyPrefix}. */
-    private final class Run {
-        final ArrayDeque<Entry> entries = new ArrayDeque<>(FIRST_COPY_COUNT);
-        private final int storedPrefixLength;
-        private final byte[] keyPrefix;
-        private byte[] from;
-        private byte @Nullable [] to;
-        private int copyCount = FIRST_COPY_COUNT;
-        private boolean isExhausted;
+    /** Sorts the unsorted rows of one prefix at a time. A row that the view discards remains as a marker at which a page can end. */
+    private final class SortingRun extends EntryRun {
+        private final EntryRun storedRows;
+        private final ByteWriter bytes = new ByteWriter();
 
-        Run(byte[] from, byte @Nullable [] to, int storedPrefixLength, byte[] keyPrefix) {
-            this.from = from;
-            this.to = to;
-            this.storedPrefixLength = storedPrefixLength;
-            this.keyPrefix = keyPrefix;
-            isExhausted = to != null && Arrays.compareUnsigned(from, to) >= 0;
+        SortingRun(EntryRun storedRows) {
+            super(GroupMerger.this.copier);
+            this.storedRows = storedRows;
         }
 
-        boolean hasEntry() {
-            if (entries.isEmpty() && !isExhausted) {
-                copyEntries();
-            }
-            return !entries.isEmpty() && !access.hasMissed();
-        }
-
-        Entry removeEntry() {
-            heldBytes -= entries.getFirst().bytes.length;
-            return entries.removeFirst();
-        }
-
-        private void copyEntries() {
-            cursor.open(tables.getSpine(), from, to, request.isReverse(), cut);
-            while (entries.size() < copyCount && (entries.isEmpty() || access.getSize() <= RowBatch.MAX_SPINE_BYTES)) {
-                isExhausted = !cursor.next();
-                if (isExhausted) {
-                    return;
+        @Override
+        void fetchEntries() {
+            long startBytes = copier.getWorkBytes();
+            while (entries.isEmpty() && storedRows.hasEntry()) {
+                IndexEntry first = storedRows.entries.getFirst();
+                int prefixEnd = skipKeys(first.bytes(), grouping.prefixLength());
+                List<IndexEntry> rows = new ArrayList<>();
+                while (storedRows.hasEntry() && first.hasSamePrefix(storedRows.entries.getFirst(), prefixEnd)) {
+                    rows.add(storedRows.entries.removeFirst());
                 }
-                if (cursor.getWeight() > 0) {
-                    copyEntry();
-                }
+                addJoinedKeys(rows, prefixEnd);
+                IndexEntry[] sorted = entries.toArray(IndexEntry[]::new);
+                Arrays.sort(sorted, order);
+                entries.clear();
+                Collections.addAll(entries, sorted);
             }
-            byte[] lastKey = Arrays.copyOfRange(access.getBytes(), cursor.getKeyStart(), cursor.getRowEnd());
-            if (request.isReverse()) {
-                to = lastKey;
-            } else {
-                from = KeyCodec.getSuccessor(lastKey);
-            }
-            copyCount = RowBatch.CAPACITY;
+            seekWorkBytes += copier.getWorkBytes() - startBytes;
         }
 
-        private void copyEntry() {
-            int start = cursor.getKeyStart() + storedPrefixLength;
-            byte[] bytes = Arrays.copyOf(keyPrefix, keyPrefix.length + cursor.getRowEnd() - start);
-            System.arraycopy(access.getBytes(), start, bytes, keyPrefix.length, cursor.getRowEnd() - start);
-            entries.add(new Entry(bytes, keyPrefix.length + cursor.getRowStart() - start, cursor.getWeight()));
-            heldBytes += bytes.length;
-            if (!access.fitsMemoryLimit(Ints.saturatedCast(heldBytes))) {
-                // The repeated read asks for twice as much, so that it is repeated only a few times.
-                access.fitsMemoryLimit(Ints.saturatedCast(2 * heldBytes));
-                access.markMissed();
+        private void addJoinedKeys(List<IndexEntry> rows, int prefixEnd) {
+            ReadProgram program = requireNonNull(keyProgram);
+            for (int start = 0; start < rows.size() && !copier.hasMissed(); ) {
+                List<IndexEntry> remaining = rows.subList(start, rows.size());
+                start += evaluator.joinRows(
+                        program,
+                        tables,
+                        cut,
+                        remaining,
+                        row -> addIfInRange(remaining.get(row), prefixEnd, evaluator.evaluateRow(program, row)));
+            }
+        }
+
+        private void addIfInRange(IndexEntry stored, int prefixEnd, @Nullable Object @Nullable [] joinedKeys) {
+            bytes.reset();
+            bytes.writeBytes(stored.bytes(), 0, prefixEnd);
+            for (int i = 0; i < grouping.joinedKeys().size(); i++) {
+                SortKey key = tables.getLayout().keys().get(grouping.prefixLength() + i);
+                KeyCodec.writeValue(
+                        bytes, joinedKeys == null ? null : joinedKeys[i], key.descending(), key.nullsFirst());
+            }
+            int keyLength = stored.keyLength() + bytes.size() - prefixEnd;
+            bytes.writeBytes(stored.bytes(), prefixEnd, stored.bytes().length - prefixEnd);
+            byte[] entry = bytes.toByteArray();
+            copier.addHeldBytes(-stored.bytes().length);
+            if (Arrays.compareUnsigned(entry, request.from()) >= 0
+                    && (request.to() == null || Arrays.compareUnsigned(entry, request.to()) < 0)) {
+                addEntry(new IndexEntry(entry, keyLength, joinedKeys == null ? 0 : stored.weight()));
             }
         }
     }

@@ -1,6 +1,7 @@
 package io.lockstep.view.read;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
 import io.lockstep.protocol.stream.ChangeFormat;
@@ -48,10 +49,11 @@ final class PageScanner {
     private final LookupJoiner joiner;
     private final RowEncoder rowEncoder;
     private final HeadReader headReader;
+    private final EntryEvaluator entryEvaluator;
     private final @Nullable Page[] recentPages = new Page[RowBatch.CAPACITY];
 
-    /** Set while a page reads a range with large groups. */
-    private @Nullable GroupMerger merger;
+    /** Set while a page reads a range whose stored rows are not the rows of the view. */
+    private @Nullable EntrySource source;
 
     private int uncheckedPageCount;
     private boolean usesCachedValues;
@@ -79,21 +81,29 @@ final class PageScanner {
         joiner = new LookupJoiner(access, batch);
         rowEncoder = new RowEncoder(access, batch, joiner);
         headReader = new HeadReader(access, cursor, batch, joiner);
+        entryEvaluator = new EntryEvaluator(access, batch, joiner, rowEncoder);
     }
 
     /** Makes each page one batch, whose expressions {@code executor} evaluates, however long that takes. */
     void setUnguardedExecutor(UnguardedExecutor executor) {
         unguardedExecutor = executor;
+        entryEvaluator.setUnguardedExecutor(executor);
     }
 
     /** Appends the first rows of {@code request} at {@code cut} to {@code output}, or throws the error of one of them. */
     Page scan(ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
         int start = output.size();
+        source = openSource(program, tables, request, cut);
+        if (access.hasMissed()) {
+            source = null;
+            return getLastPage(cut, 0);
+        }
         int headRowCount = request.limit() > 0 ? tryReadHead(program, tables, request, cut, output) : 0;
         usesCachedValues = true;
         Page page = headRowCount == HeadReader.DECLINED
                 ? scanBlocks(program, tables, request, cut, output)
                 : getLastPage(cut, headRowCount);
+        source = null;
         // A metered program may call volatile functions, and a second scan of an unfinished result may reach a row that
         // fails.
         if (program.encoding instanceof RowEncoding.DataRows
@@ -117,18 +127,31 @@ final class PageScanner {
         int limit = headReader.findCachedLimit(program, tables, format, key, cut);
         var request = new ReadRequest(0, key, KeyCodec.prefixEnd(key), format.isReverse(), 0, limit, cut, true);
         var output = new ByteWriter();
+        source = limit <= 0 ? null : openSource(program, tables, request, cut);
         return limit <= 0
                 || tryReadHead(program, tables, request, cut, output) == HeadReader.DECLINED
                 || matchesBlocks(program, tables, request, cut, output, 0);
     }
 
+    /** Returns null if the stored rows of the range are the rows of the view. It overwrites the buffer. */
+    private @Nullable EntrySource openSource(ReadProgram program, IndexTables tables, ReadRequest request, long cut) {
+        if (tables.getLayout().storesViewRows()) {
+            return null;
+        }
+        var copier = new RangeCopier(access, cursor, tables, request.isReverse(), cut);
+        if (tables.getLayout().aggregation() != null) {
+            return new GroupAggregator(
+                    copier, entryEvaluator, requireNonNull(program.storedRowProgram), tables, request, cut);
+        }
+        var merger = new GroupMerger(copier, entryEvaluator, program.storedRowProgram, tables, request, cut);
+        return merger.isFlat() ? null : merger;
+    }
+
     /** A head has only the flat rows of its key. */
     private int tryReadHead(ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
-        boolean mayHaveGroups = tables.getLayout().grouping() != null
-                && (program.headProgram == null
-                        || GroupMerger.tryOpen(access, cursor, tables, request, cut) != null
-                        || access.hasMissed());
-        return mayHaveGroups ? HeadReader.DECLINED : headReader.tryRead(program, tables, request, cut, output);
+        return source != null || access.hasMissed()
+                ? HeadReader.DECLINED
+                : headReader.tryRead(program, tables, request, cut, output);
     }
 
     /** Returns whether the result in {@code output} from {@code start} equals the rows of the blocks, as far as one page reaches. */
@@ -136,6 +159,7 @@ final class PageScanner {
             ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output, int start) {
         int end = output.size();
         usesCachedValues = false;
+        source = openSource(program, tables, request, cut);
         boolean isComplete = scanBlocks(program, tables, request, cut, output).next() == null;
         int comparedEnd = isComplete ? end : Math.min(end, start + output.size() - end);
         boolean isEqual = access.hasMissed()
@@ -159,7 +183,7 @@ final class PageScanner {
                 ? Long.MAX_VALUE
                 : meter.getTotalUnits() + WorkMeter.BUDGET_UNITS;
         ReadRequest next = scanRows(program, tables, request, cut, output);
-        merger = null;
+        source = null;
         return next == null ? getLastPage(cut, rowCount) : new Page(cut, rowCount, EMPTY, next);
     }
 
@@ -176,8 +200,7 @@ final class PageScanner {
 
     private @Nullable ReadRequest scanRows(
             ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
-        merger = GroupMerger.tryOpen(access, cursor, tables, request, cut);
-        if (merger == null) {
+        if (source == null) {
             byte[] from = tables.getLayout().grouping() == null
                     ? request.from()
                     : GroupMerger.findFlatLowerBound(request.from());
@@ -204,21 +227,21 @@ final class PageScanner {
                 return null;
             }
             if (lastRow < batch.size()) {
-                return continueAt(tables, request, cut, batch.copyEntryKey(lastRow), true);
+                return continueAtRow(tables, request, cut, lastRow, true);
             }
             if (!hasMore) {
                 checkErrors(tables, request.from(), request.to(), cut);
                 return null;
             }
             if (hasReachedWorkLimit() || unguardedExecutor != null) {
-                return continueAt(
-                        tables,
-                        request,
-                        cut,
-                        merger != null
-                                ? batch.copyEntryKey(batch.size() - 1)
-                                : Arrays.copyOfRange(access.getBytes(), cursor.getKeyStart(), cursor.getRowEnd()),
-                        false);
+                return source != null
+                        ? continueAtRow(tables, request, cut, batch.size() - 1, false)
+                        : continueAtEntry(
+                                tables,
+                                request,
+                                cut,
+                                Arrays.copyOfRange(access.getBytes(), cursor.getKeyStart(), cursor.getRowEnd()),
+                                false);
             }
         }
     }
@@ -229,7 +252,9 @@ final class PageScanner {
         access.clearRequiredMemory();
         maxBatchSize = 1;
         entryCount = 0;
-        return scanRows(program, tables, continueAt(tables, request, cut, batch.copyEntryKey(0), true), cut, output);
+        ReadRequest remainder = continueAtRow(tables, request, cut, 0, true);
+        source = openSource(program, tables, remainder, cut);
+        return scanRows(program, tables, remainder, cut, output);
     }
 
     private boolean hasReachedWorkLimit() {
@@ -237,7 +262,7 @@ final class PageScanner {
     }
 
     private boolean hasCopiedEnough() {
-        return access.getWorkBytes() - (merger == null ? 0 : merger.getSeekWorkBytes()) > MAX_PAGE_WORK_BYTES;
+        return access.getWorkBytes() - (source == null ? 0 : source.getSeekWorkBytes()) > MAX_PAGE_WORK_BYTES;
     }
 
     /** Returns false if the range is exhausted. */
@@ -246,8 +271,8 @@ final class PageScanner {
         long targetSize = program.filter != null
                 ? maxBatchSize
                 : Math.min(maxBatchSize, LongMath.saturatedAdd(remainingOffset, remainingLimit));
-        if (merger != null) {
-            boolean hasMore = batch.fillFrom(merger, Math.clamp(entryLimit - entryCount, 1, (int) targetSize));
+        if (source != null) {
+            boolean hasMore = batch.fillFrom(program, source, Math.clamp(entryLimit - entryCount, 1, (int) targetSize));
             entryCount += batch.size();
             return hasMore;
         }
@@ -306,9 +331,22 @@ final class PageScanner {
         return true;
     }
 
-    private ReadRequest continueAt(
+    /** The index key alone identifies an aggregated row, and a boundary must not divide its members. */
+    private ReadRequest continueAtRow(IndexTables tables, ReadRequest request, long cut, int row, boolean isInclusive) {
+        if (tables.getLayout().aggregation() == null) {
+            return continueAtEntry(tables, request, cut, batch.copyEntryKey(row), isInclusive);
+        }
+        byte[] key = batch.copyIndexKey(row);
+        return continueAt(tables, request, cut, isInclusive == request.isReverse() ? KeyCodec.prefixEnd(key) : key);
+    }
+
+    private ReadRequest continueAtEntry(
             IndexTables tables, ReadRequest request, long cut, byte[] entryKey, boolean isInclusive) {
-        byte[] boundary = isInclusive == request.isReverse() ? KeyCodec.getSuccessor(entryKey) : entryKey;
+        return continueAt(
+                tables, request, cut, isInclusive == request.isReverse() ? KeyCodec.getSuccessor(entryKey) : entryKey);
+    }
+
+    private ReadRequest continueAt(IndexTables tables, ReadRequest request, long cut, byte[] boundary) {
         checkErrorsUpTo(tables, request, cut, boundary);
         byte[] from = request.isReverse() ? request.from() : boundary;
         byte[] to = request.isReverse() ? boundary : request.to();

@@ -1,6 +1,7 @@
 package io.lockstep.view.read;
 
 import com.google.common.collect.Streams;
+import io.lockstep.protocol.layout.Aggregation;
 import io.lockstep.protocol.layout.Grouping;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.view.ReadShape;
@@ -10,6 +11,7 @@ import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
@@ -123,6 +125,9 @@ final class ReadProgram {
     /** By position, the {@link #verifiedKeys} that come from lookups. */
     final Map<Integer, Computation> verifiedJoinedKeys = new HashMap<>();
 
+    /** Computes the joined keys of unsorted rows, or the inputs of members, if the layout has such rows. */
+    final @Nullable ReadProgram storedRowProgram;
+
     private final IndexLayout layout;
 
     ReadProgram(IndexLayout layout, ReadShape shape) {
@@ -168,7 +173,9 @@ final class ReadProgram {
                 : new ColumnEncoder[0];
         columnFormats =
                 encoding instanceof RowEncoding.DataRows dataRows ? listColumnFormats(results, dataRows) : List.of();
+        storedRowProgram = compileStoredRowProgram(layout, shape.dataflowId());
         isMetered = filter != null
+                || (storedRowProgram != null && storedRowProgram.isMetered)
                 || hasComputedColumns
                 || outputs.stream().anyMatch(output -> output.type().isArray());
         boolean mayExpand = encoding instanceof RowEncoding.DataRows
@@ -187,6 +194,32 @@ final class ReadProgram {
                     .forEach(this::compileLookupEncoding);
         }
         headProgram = encoding instanceof RowEncoding.DataRows ? HeadProgram.tryCompile(this, layout) : null;
+    }
+
+    private static @Nullable ReadProgram compileStoredRowProgram(IndexLayout layout, long dataflowId) {
+        Aggregation aggregation = layout.aggregation();
+        List<Expression> outputs =
+                layout.grouping() == null ? List.of() : layout.grouping().joinedKeys();
+        if (aggregation != null) {
+            // Using the last spine column loads it from an overflow row, and computing it makes the program metered.
+            outputs = new ArrayList<>(aggregation.inputs());
+            outputs.add(
+                    new Expression.Not(Plans.getColumnReferences(layout.spine()).getLast()));
+        }
+        if (outputs.isEmpty()) {
+            return null;
+        }
+        var storedRows = new IndexLayout(
+                layout.spine(),
+                layout.keys(),
+                aggregation == null ? layout.lookups() : layout.lookups().subList(0, aggregation.lookupCount()),
+                outputs,
+                aggregation == null ? layout.filter() : aggregation.filter(),
+                /* referencingRows= */ null,
+                /* grouping= */ null,
+                /* aggregation= */ null);
+        return new ReadProgram(
+                storedRows, new ReadShape(dataflowId, Plans.getOrdinals(outputs.size()), new RowEncoding.StoredRows()));
     }
 
     /** The read's filter must not be evaluated for a row that is not in the view, because it could fail. */
@@ -238,7 +271,8 @@ final class ReadProgram {
     /** Also adds the keys of those lookups to {@code neededColumns}. */
     private List<Integer> listNeededLookups(BitSet neededColumns) {
         List<Integer> lookupIndexes = new ArrayList<>();
-        for (int i = layout.lookups().size() - 1; i >= 0; i--) {
+        int firstIndex = layout.aggregation() == null ? 0 : layout.aggregation().lookupCount();
+        for (int i = layout.lookups().size() - 1; i >= firstIndex; i--) {
             IndexLayout.Lookup lookup = layout.lookups().get(i);
             if (lookup.isInner()
                     || !neededColumns

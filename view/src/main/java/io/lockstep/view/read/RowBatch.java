@@ -104,24 +104,35 @@ final class RowBatch {
         add(cursor.getKeyStart(), cursor.getRowStart(), cursor.getRowEnd(), weight);
     }
 
-    /** Adds up to {@code maxSize} rows of {@code merger} to the empty batch. Returns false if there are no more. */
-    boolean fillFrom(GroupMerger merger, long maxSize) {
-        List<GroupMerger.Entry> entries = new ArrayList<>(CAPACITY);
-        boolean hasMore = true;
-        for (long byteCount = 0; hasMore && entries.size() < maxSize && byteCount <= MAX_SPINE_BYTES; ) {
-            GroupMerger.Entry entry = merger.pollEntry();
-            hasMore = entry != null;
+    /** Replaces the batch by up to {@code maxSize} rows of {@code source}. Returns false if there are no more. */
+    boolean fillFrom(ReadProgram program, EntrySource source, long maxSize) {
+        List<IndexEntry> entries = new ArrayList<>(CAPACITY);
+        long maxWorkBytes = access.getWorkBytes() - source.getSeekWorkBytes() + MAX_SPINE_BYTES;
+        long byteCount = 0;
+        IndexEntry entry;
+        do {
+            entry = source.pollEntry();
             if (entry != null) {
                 entries.add(entry);
                 byteCount += entry.bytes().length;
             }
-        }
+        } while (entry != null
+                && entries.size() < maxSize
+                && byteCount <= MAX_SPINE_BYTES
+                && access.getWorkBytes() - source.getSeekWorkBytes() <= maxWorkBytes);
+        load(program, entries);
+        return entry != null;
+    }
+
+    /** Replaces the batch by as many leading {@code entries} as it takes. */
+    void load(ReadProgram program, List<IndexEntry> entries) {
+        reset(program);
         access.setSize(0);
-        for (GroupMerger.Entry entry : entries) {
+        while (size < Math.min(CAPACITY, entries.size()) && !isOversized()) {
+            IndexEntry entry = entries.get(size);
             int start = access.appendBytes(entry.bytes());
             add(start, start + entry.keyLength(), access.getSize(), entry.weight());
         }
-        return hasMore;
     }
 
     private void add(int keyStart, int rowStart, int rowEnd, long weight) {

@@ -185,6 +185,25 @@ final class RowEncoder {
                 || (evaluate(program.filter, program.combinedWidth, row) instanceof Boolean isAccepted && isAccepted);
     }
 
+    /** Returns the result columns of a row as values. */
+    @Nullable
+    Object[] evaluateColumns(ReadProgram program, int row) {
+        @Nullable Object[] values = new Object[program.columnCount];
+        int column = 0;
+        for (ReadProgram.Segment segment : program.segments) {
+            if (segment.computation() != null) {
+                values[column++] = evaluate(segment.computation(), program.combinedWidth, row);
+                continue;
+            }
+            int offset = batch.getFieldOffset(requireNonNull(segment.start()), row);
+            for (int i = 0; i < segment.fieldCount(); i++) {
+                values[column++] = RowCodec.readValue(access.getBytes(), offset);
+                offset = RowCodec.skipField(access.getBytes(), offset);
+            }
+        }
+        return values;
+    }
+
     private byte[] computeField(ReadProgram.Computation computation, int combinedWidth, int row) {
         scratch.reset();
         RowCodec.writeValue(scratch, evaluate(computation, combinedWidth, row));

@@ -245,11 +245,11 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         running.getTasks().runWithTables(() -> verification.verifySlice(position));
     }
 
-    /** The replica must have a writer. An index with large groups is not divided, as its stored keys are not its index keys. */
+    /** The replica must have a writer. An index is not divided unless {@link IndexLayout#storesViewRows}. */
     public void findSplitKeys(int maxRangeCount, Consumer<Message> responder) {
         ReplicaWriter running = requireNonNull(findWriter());
         IndexTables tables = running.getTables();
-        int rangeCount = tables.getLayout().grouping() == null ? maxRangeCount : 1;
+        int rangeCount = tables.getLayout().storesViewRows() ? maxRangeCount : 1;
         running.getTasks()
                 .runWithTables(() -> responder.accept(
                         new ViewMessage.SplitKeys(tables.getSpine().findSplitKeys(rangeCount))));
