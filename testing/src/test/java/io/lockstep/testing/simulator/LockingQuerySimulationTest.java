@@ -136,6 +136,9 @@ class LockingQuerySimulationTest extends ScriptedSimulationBase {
     void committedTransactionOfSeveralShardsHoldsNoLock(String waitPolicy) {
         List<Integer> ids =
                 IntStream.range(0, 3).map(reader::findKeyOfShard).boxed().toList();
+        // The gateway's next request then overtakes the cut that releases the locks.
+        delayMessages(
+                (senderId, receiverId) -> senderId != GATEWAY_ID && receiverId != GATEWAY_ID, Duration.ofMillis(20));
         for (int id : ids) {
             reader.execute("UPDATE jobs SET attempts = attempts + 1 WHERE id IN (%d, %d, %d)".formatted(ids.toArray()));
 

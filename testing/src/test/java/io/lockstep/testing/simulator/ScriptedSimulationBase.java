@@ -7,6 +7,7 @@ import io.lockstep.simulation.Simulation;
 import io.lockstep.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -69,13 +70,18 @@ abstract class ScriptedSimulationBase {
 
     /** Delays what {@code nodeId} sends, so that a test can act between two round trips. A crash loses what is delayed. */
     void delayMessagesFrom(int nodeId, Duration delay) {
+        delayMessages((senderId, _) -> senderId == nodeId, delay);
+    }
+
+    /** {@code isDelayed} takes the ids of the sending and the receiving node. */
+    void delayMessages(BiPredicate<Integer, Integer> isDelayed, Duration delay) {
         SimulatedNetwork network = simulation.network();
         network.setInterceptor((sender, destination, message) -> {
-            if (sender.nodeId() != nodeId) {
+            if (!isDelayed.test(sender.nodeId(), destination.nodeId())) {
                 return message;
             }
             simulation.schedule(delay.toNanos(), () -> {
-                if (simulation.node(nodeId).isRunning()) {
+                if (simulation.node(sender.nodeId()).isRunning()) {
                     network.deliver(sender, destination, message);
                 }
             });
