@@ -28,10 +28,23 @@ its single request.
 
 ## Details
 
-- Not waiting is a lock timeout of 1 ms, so the shards have no new rule.
 - A committed transaction of several shards holds locks until a cut has its commit. `NOWAIT` right after the session's own `COMMIT` would then fail, so the
   query first asks for the positions of its values, which waits for committed prepares only.
 - Large transactions lock a shard's values in one request. `SKIP LOCKED` gives each value its own, or one locked row would hide its neighbours.
+
+## Speed
+
+Workers that keep the order all pass the same locked and finished rows, so a queue advances by about one claim per step. The first version's step was slow
+twice: not waiting was a lock timeout of 1 ms, and the second read of several rows waited for a cut. A shard now refuses at once, and a query of
+locked single-row values reads only their leaders. These are claims per second from 50,000 jobs with an index, in one run each on three local nodes
+of a busy machine. The two changes were not measured separately.
+
+| `LIMIT` | Workers | First version | Now |
+| --- | --- | --- | --- |
+| 1 | 1; 8; 32 | 369; 538; 669 | 530; 1,593; 2,550 |
+| 20 | 1; 8; 32 | 122; 130; 97 | 135; 182; 139 |
+
+Starting each worker at a random position would scale further, but would return a later job while an earlier one is free.
 
 ## Differences that remain
 

@@ -19,6 +19,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.executor.ScanProvider;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
@@ -201,13 +202,44 @@ public final class PreparedQuery {
                     .thenApply(_ -> execute(context, null, LockedRows.NONE));
         }
         return evaluateScannedKeys(context)
-                .thenCompose(keys -> readLockedRows(session, keys)
-                        .thenCompose(lockedRows -> lockedRows.openSource(
-                                session,
-                                () -> coverKeyedShards(session, keys)
-                                        .thenCompose(
-                                                _ -> transaction.isolation().acquireSnapshot(scansAllShards))
-                                        .thenApply(snapshot -> executeAtSnapshot(context, snapshot, lockedRows)))));
+                .thenCompose(keys -> readsOnlyLockedRows(session, keys)
+                        ? openLockedRows(context, keys)
+                        : openSnapshot(context, keys));
+    }
+
+    private LoopFuture<RowSource> openSnapshot(StatementContext context, ScannedKeys keys) {
+        Session session = context.session();
+        return readLockedRows(session, keys)
+                .thenCompose(lockedRows -> lockedRows.openSource(
+                        session,
+                        () -> coverKeyedShards(session, keys)
+                                .thenCompose(
+                                        _ -> session.transaction().isolation().acquireSnapshot(scansAllShards))
+                                .thenApply(snapshot -> executeAtSnapshot(context, snapshot, lockedRows))));
+    }
+
+    /** Returns whether the query needs no cut. The leaders send all rows of a locked value, so it must have only one. */
+    private boolean readsOnlyLockedRows(Session session, ScannedKeys keys) {
+        return !scansAllShards
+                && scannedTables.size() == storedScans.size()
+                && scannedTables.stream().allMatch(table -> table.primaryKey().size() == 1)
+                && !session.transaction().isolation().holdsOneCut()
+                && !keys.tableIdsByKey().isEmpty()
+                && session.coordinator()
+                        .rows()
+                        .getLockedKeys()
+                        .containsAll(keys.tableIdsByKey().keySet());
+    }
+
+    private LoopFuture<RowSource> openLockedRows(StatementContext context, ScannedKeys keys) {
+        Session session = context.session();
+        return LockedRows.readTables(session, catalog, scannedTables, keys).thenCompose(lockedRows -> {
+            ScanProvider scans = query -> query.scan() instanceof Plan.TableScan scan
+                    ? RowSources.appendPages(RowSource.of(List.of()), lockedRows.listPages(scan.table()))
+                    : RowSources.openSystemView(context, query.scan().name());
+            return lockedRows.openSource(
+                    session, () -> LoopFuture.completedFuture(ClusterScans.execute(plan, context, scans)));
+        });
     }
 
     /** Without uncommitted writes the cut has the locked rows, since it covers the position that the lock returns. */

@@ -31,7 +31,6 @@ import java.util.stream.Stream;
 public final class RowParticipant implements Participant {
     private static final int FULL_CALL_COUNT = 1024;
     private static final long FULL_BYTES = 1 << 20;
-    private static final int MIN_LOCK_TIMEOUT_MILLIS = 1;
 
     /** After more additions, an idle session must not keep the collections that they have grown. */
     private static final int MAX_REUSABLE_ADDITION_COUNT = 32;
@@ -205,7 +204,7 @@ public final class RowParticipant implements Participant {
                         targets,
                         false,
                         RequestRound.MAX_CONCURRENT_REQUESTS,
-                        options -> options.withLockTimeout(MIN_LOCK_TIMEOUT_MILLIS))
+                        options -> options.withLockTimeout(StatementOptions.NO_LOCK_WAIT))
                 .handleCompose((_, failure) -> {
                     Set<TransactionPart> refused =
                             targets.stream().filter(part -> part.error != null).collect(ImmutableSet.toImmutableSet());

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param transactionTimestamp the value of {@code now()}
  * @param timeZone a {@link java.time.ZoneId}, or null for UTC
  * @param waitTimeoutMillis the limit for checking references on other shards and for a cut to cover them
- * @param lockTimeoutMillis the limit for acquiring the locks, or 0 for none
+ * @param lockTimeoutMillis the limit for acquiring the locks, 0 for none, or {@link #NO_LOCK_WAIT}
  * @param sharedLocks row locks that do not block the request, because its own session holds them without having written
  * @param parentParts transactions of the same client whose changes decide which parents exist, because they commit together with the request
  */
@@ -21,6 +21,8 @@ public record StatementOptions(
         int lockTimeoutMillis,
         @Nullable List<LockId> sharedLocks,
         List<OpenPart> parentParts) {
+    public static final int NO_LOCK_WAIT = -1;
+
     /**
      * The first {@code statementCount} statements of an open {@link ShardTransaction}.
      *

@@ -13,6 +13,7 @@ import io.lockstep.protocol.shard.Operation.Mode;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardTransaction;
+import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
@@ -100,6 +101,8 @@ final class TransactionStep {
         context.transactions.register(transaction, operation);
         if (context.locks.acquire(transaction.getClaim(), listLockedTables(), this::onLocksAcquired)) {
             runStatements();
+        } else if (operation.options().lockTimeoutMillis() == StatementOptions.NO_LOCK_WAIT) {
+            failLockWait(ShardResult.LOCK_TIMEOUT);
         } else if (context.locks.countCompetingWaiters(transaction.getClaim()) > MAX_LOCK_WAITERS) {
             context.services.overloadCounter.increment();
             failLockWait(TOO_MANY_LOCK_WAITERS);
