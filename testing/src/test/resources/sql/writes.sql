@@ -93,4 +93,4 @@ WITH bounds AS (SELECT min(id) AS low, max(id) AS high FROM job) DELETE FROM job
 WITH job AS (SELECT 5 AS id) DELETE FROM job j USING job WHERE j.id = job.id RETURNING j.id;
 DELETE FROM job WHERE id = (SELECT id FROM job WHERE state = 'done' LIMIT 1 FOR UPDATE) RETURNING id;
 INSERT INTO job SELECT id + 10, 'copy' FROM job WHERE id < 4 FOR UPDATE RETURNING id;
-SELECT * FROM job;
+SELECT * FROM job ORDER BY id;

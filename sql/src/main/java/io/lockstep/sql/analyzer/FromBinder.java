@@ -202,6 +202,8 @@ final class FromBinder {
                         .toList()
                 : elements.columns();
         Source rows = createSource(new BoundQuery(elements.plan(), columns), function.alias(), name);
+        // This plan also contains the preceding items, which keep their own names.
+        analysis.getFromItemNames().remove(rows.plan());
         List<Scope.Field> fields = placeAfter(rows, input);
         return new Source(
                 isEvaluatedOnce && !input.equals(NO_SOURCE) ? createProduct(input, rows) : rows.plan(),
