@@ -9,7 +9,7 @@ set -euo pipefail
 : "${HOLD:=300}" "${CLIENT_THREADS:=8}" "${SOAK_MINUTES:=120}" "${SOAK_RATE:=200000}"
 # BASELINE names the bin/lockstep of another checkout, which is then measured too, with this checkout's client.
 # START_OPTIONS go to both versions' "cluster start". The data is stored below TMPDIR.
-: "${BASELINE:=}" "${SYSTEMS:=lockstep ${BASELINE:+baseline} postgres}" "${START_OPTIONS=--pin-cpus $SERVER_CPUS}"
+: "${READ_CONSISTENCY:=session}" "${BASELINE:=}" "${SYSTEMS:=lockstep ${BASELINE:+baseline} postgres}" "${START_OPTIONS=--pin-cpus $SERVER_CPUS}"
 
 root=$(dirname "$(dirname "$(readlink -f "$0")")")
 lockstep=$root/bin/lockstep
@@ -33,6 +33,8 @@ run_client() { taskset -c "$CLIENT_CPUS" "$@"; }
 start_lockstep() {
   local options
   read -r -a options <<<"$START_OPTIONS"
+  # Earlier releases have only 'session'.
+  [[ $("$1" cluster start --help) != *--read-consistency* ]] || options+=(--read-consistency "$READ_CONSISTENCY")
   taskset -c "$SERVER_CPUS" "$1" cluster start --data-dir "$data/$running_system" --port "$PORT" \
     --node-memory "$NODE_MEMORY" "${options[@]}" >/dev/null
   LOCKSTEP_URL=$(<"$data/$running_system/url")

@@ -45,7 +45,7 @@ EOF
 esac
 
 trap '"$lockstep" cluster stop --data-dir "$data_directory"' EXIT
-LD_PRELOAD=$preloaded_library "$lockstep" cluster start --data-dir "$data_directory" --port "$port" --node-memory 3g
+LD_PRELOAD=$preloaded_library "$lockstep" cluster start --data-dir "$data_directory" --port "$port" --node-memory 3g --read-consistency session
 url="postgresql://lockstep:$(cat "$data_directory/password")@127.0.0.1:$port,127.0.0.1:$((port + 1))/lockstep"
 node_pid=$(cat "$data_directory/node-2.pid")
 "$lockstep" bench load --url "$url" --customers 5000 --best-seller-orders 10000

@@ -74,8 +74,8 @@ public final class BenchCommand {
                 description = "Of the network. From 1 ms on, each latency limit grows by 8 round trips and 12 ms.")
         double roundTripMillis;
 
-        Limits createLimits() {
-            return new Limits(roundTripMillis);
+        Limits createLimits(@Nullable String readConsistency) {
+            return new Limits(roundTripMillis, readConsistency);
         }
     }
 
@@ -112,10 +112,13 @@ public final class BenchCommand {
             throws Exception {
         DatabaseUrl url = Servers.discoverHosts(urlOption.parseUrl());
         Scale scale = customerCount != null ? createScale(customerCount, productCount) : queryScale(url, productCount);
+        String readConsistency = Servers.queryReadConsistency(url);
         int exitCode;
         try (LoadGenerator generator = new LoadGenerator(url, scale, options)) {
             exitCode = publishReport(
-                    (findsCapacity ? generator.findCapacity(output.createLimits()) : generator.run()).toReport(),
+                    (findsCapacity ? generator.findCapacity(output.createLimits(readConsistency)) : generator.run())
+                            .toReport()
+                            .withReadConsistency(readConsistency),
                     output);
         }
         return skipsVerify ? exitCode : Math.max(exitCode, verifyFinalState(url));
@@ -129,7 +132,7 @@ public final class BenchCommand {
         for (Path file : files) {
             total.add(Report.read(file));
         }
-        return publishReport(total.toReport(), output);
+        return publishReport(total.toReport().withReadConsistency(first.readConsistency()), output);
     }
 
     private static Scale createScale(long customerCount, @Nullable Long productCount) {
@@ -155,7 +158,7 @@ public final class BenchCommand {
 
     private static int publishReport(Report report, OutputOption output) throws IOException {
         report.print();
-        List<String> exceeded = output.createLimits().listExceeded(report);
+        List<String> exceeded = output.createLimits(report.readConsistency()).listExceeded(report);
         System.out.println(exceeded.isEmpty() ? "limits: held" : "limits exceeded: " + String.join("; ", exceeded));
         if (output.file != null) {
             report.write(output.file);

@@ -16,7 +16,8 @@ class SidecarIT {
 
     @Test
     void servesAStockDriverAndLeavesNoTrace() throws Exception {
-        try (TestCluster cluster = TestCluster.start("--shards", "4", "--view-partitions", "3")) {
+        try (TestCluster cluster =
+                TestCluster.start(TestCluster.SESSION_READS, "--shards", "4", "--view-partitions", "3")) {
             cluster.execute(
                     "CREATE TABLE items (id bigint PRIMARY KEY, price bigint)",
                     "CREATE MATERIALIZED VIEW prices AS TABLE items");

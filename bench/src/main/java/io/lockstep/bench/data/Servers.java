@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
 /** Questions to the server under test. */
@@ -37,6 +38,16 @@ public final class Servers {
             }
         }
         return hosts.isEmpty() ? url : url.withHosts(hosts);
+    }
+
+    /** Returns the {@code lockstep.read_consistency} of a new session, or null for PostgreSQL. */
+    public static @Nullable String queryReadConsistency(DatabaseUrl url) throws SQLException {
+        try (Connection connection = url.connect();
+                Statement statement = connection.createStatement();
+                ResultSet result =
+                        statement.executeQuery("SELECT current_setting('lockstep.read_consistency', true)")) {
+            return result.next() ? result.getString(1) : null;
+        }
     }
 
     public static long queryLong(Connection connection, String sql) throws SQLException {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The latency and error limits within which a throughput counts. */
 public final class Limits {
@@ -14,10 +15,16 @@ public final class Limits {
     private static final int ALLOWED_ROUND_TRIPS = 8;
     private static final double ALLOWED_CUT_INTERVALS_MILLIS = 2 * 6;
 
+    /** Under {@code latest}, a write's latency includes its visibility, and this replaces the limits of writes and token reads. */
+    private static final double VISIBLE_WRITE_LIMIT_MILLIS = 50;
+
+    private final boolean readsLatest;
+
     /** What a slow network adds to each latency limit. */
     private final double allowanceMillis;
 
-    public Limits(double roundTripMillis) {
+    public Limits(double roundTripMillis, @Nullable String readConsistency) {
+        readsLatest = "latest".equals(readConsistency);
         allowanceMillis = roundTripMillis < MAX_LOCAL_ROUND_TRIP_MILLIS
                 ? 0
                 : ALLOWED_ROUND_TRIPS * roundTripMillis + ALLOWED_CUT_INTERVALS_MILLIS;
@@ -32,7 +39,7 @@ public final class Limits {
                     .mapToDouble(Latency::p99Millis)
                     .max()
                     .orElse(0);
-            if (latency.p99Millis() > measure.p99LimitMillis + allowanceMillis) {
+            if (latency.p99Millis() > getLimitMillis(measure) + allowanceMillis) {
                 exceeded.add(describeLatency(measure + " p99", latency.p99Millis()));
             } else if (measure.isPage && latency.p999Millis() > PAGE_TAIL_LIMIT_MILLIS + allowanceMillis) {
                 exceeded.add(describeLatency(measure + " p99.9", latency.p999Millis()));
@@ -45,6 +52,14 @@ public final class Limits {
             exceeded.add(report.total().countErrors() + " errors");
         }
         return exceeded;
+    }
+
+    private double getLimitMillis(Measure measure) {
+        return switch (measure) {
+            case WRITE -> readsLatest ? VISIBLE_WRITE_LIMIT_MILLIS : measure.p99LimitMillis;
+            case TOKEN_READ, BEST_SELLER_TOKEN_READ -> readsLatest ? Double.POSITIVE_INFINITY : measure.p99LimitMillis;
+            default -> measure.p99LimitMillis;
+        };
     }
 
     private static String describeLatency(String name, double millis) {

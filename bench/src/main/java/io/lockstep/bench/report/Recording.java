@@ -84,7 +84,8 @@ public final class Recording {
                 summaries,
                 errorExamples,
                 violationCount,
-                violations);
+                violations,
+                /* readConsistency= */ null);
     }
 
     private Counts findWindow(long offsetNanos) {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.webjars.WebJarVersionLocator;
 
 /**
@@ -20,6 +21,7 @@ import org.webjars.WebJarVersionLocator;
  *
  * @param errorExamples one message for each SQLSTATE
  * @param violations the first wrong answers; one voids the run
+ * @param readConsistency that of the benchmark's sessions, or null for PostgreSQL
  */
 public record Report(
         int durationSeconds,
@@ -28,7 +30,8 @@ public record Report(
         List<Window> windows,
         Map<String, String> errorExamples,
         long violationCount,
-        List<String> violations) {
+        List<String> violations,
+        @Nullable String readConsistency) {
     private static final ObjectMapper JSON =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
@@ -51,6 +54,11 @@ public record Report(
         return JSON.readValue(file.toFile(), Report.class);
     }
 
+    public Report withReadConsistency(@Nullable String value) {
+        return new Report(
+                durationSeconds, windowSeconds, total, windows, errorExamples, violationCount, violations, value);
+    }
+
     public double readsPerSecond() {
         return total.readsPerSecond();
     }
@@ -71,6 +79,9 @@ public record Report(
     }
 
     public void print() {
+        if (readConsistency != null) {
+            System.out.println("read_consistency: " + readConsistency);
+        }
         System.out.printf(
                 Locale.ROOT, "%-24s %12s %9s %9s %9s %9s%n", "latency in ms", "count", "p50", "p99", "p99.9", "max");
         total.latencies()

@@ -37,7 +37,7 @@ public final class ClusterShapeOptions {
             names = "--read-consistency",
             paramLabel = "latest|session",
             description = "Whether reads see every acknowledged write, or only those of their session and its tokens.")
-    private String readConsistency = "session";
+    private String readConsistency = "latest";
 
     public ClusterSettings toSettings() {
         return new ClusterSettings(

@@ -31,6 +31,9 @@ import java.util.stream.IntStream;
 
 /** A cluster of real processes in a temporary directory, driven through {@code bin/lockstep} as a user would. */
 public final class TestCluster implements AutoCloseable {
+    /** The option for a test of tokens, which could not fail if every read saw every acknowledged write. */
+    public static final String SESSION_READS = "--read-consistency=session";
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private final Path directory = Files.createTempDirectory("lockstep-test");

@@ -26,7 +26,7 @@ abstract class ClientTestBase {
 
     @BeforeAll
     void startCluster() throws IOException, SQLException {
-        cluster = TestCluster.start("--shards", "8");
+        cluster = TestCluster.start(TestCluster.SESSION_READS, "--shards", "8");
         createSchema(cluster.getJdbcUrl(0));
     }
 

@@ -63,7 +63,7 @@ class DriverSessionIT {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        cluster = TestCluster.start();
+        cluster = TestCluster.start(TestCluster.SESSION_READS);
         cluster.execute(SCHEMA);
     }
 
@@ -432,7 +432,7 @@ class DriverSessionIT {
     @Test
     void plainStatementsSurviveTheLossOfTheOnlySeed() throws Exception {
         // The kill would disturb the other tests, so this one has its own cluster.
-        try (TestCluster ownCluster = TestCluster.start();
+        try (TestCluster ownCluster = TestCluster.start(TestCluster.SESSION_READS);
                 Connection connection = connect(ownCluster)) {
             for (int i = 0; i < 20; i++) {
                 queryValue(connection, "SELECT pg_sleep(0.1)");
@@ -446,7 +446,7 @@ class DriverSessionIT {
 
     @Test
     void idleConnectionsSurviveARestartOfAllNodes() throws Exception {
-        try (TestCluster ownCluster = TestCluster.start();
+        try (TestCluster ownCluster = TestCluster.start(TestCluster.SESSION_READS);
                 Connection writer = connect(ownCluster);
                 Connection reader = connect(ownCluster);
                 Connection batcher = connect(ownCluster);
@@ -477,7 +477,7 @@ class DriverSessionIT {
 
     @Test
     void unknownOutcomeFromANodeClosesTheConnection() throws Exception {
-        try (TestCluster ownCluster = TestCluster.start("--shards=1");
+        try (TestCluster ownCluster = TestCluster.start(TestCluster.SESSION_READS, "--shards=1");
                 Connection plain = ownCluster.connect(0)) {
             ownCluster.execute(SCHEMA);
             int leaderId = Integer.parseInt(queryValue(plain, "SELECT leader_node_id FROM lockstep.shards"));
@@ -528,8 +528,8 @@ class DriverSessionIT {
 
     @Test
     void connectionsFollowTheirUrlToAnotherCluster() throws Exception {
-        try (TestCluster oldCluster = TestCluster.start();
-                TestCluster newCluster = TestCluster.start()) {
+        try (TestCluster oldCluster = TestCluster.start(TestCluster.SESSION_READS);
+                TestCluster newCluster = TestCluster.start(TestCluster.SESSION_READS)) {
             String createUser = "CREATE USER shop SUPERUSER PASSWORD 'secret'";
             int urlPort = newCluster.getSqlPort(0);
             String url = "jdbc:lockstep://127.0.0.1:" + urlPort + "/lockstep?user=shop&password=secret"

@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 class RoutedBenchmarkIT {
     @Test
     void checksRoutedAndHotReadsOfPartitionedViews() throws Exception {
-        try (TestCluster cluster = TestCluster.startFullSpeed("--view-partitions", "3", "--view-replicas", "2")) {
+        try (TestCluster cluster = TestCluster.startFullSpeed(
+                TestCluster.SESSION_READS, "--view-partitions", "3", "--view-replicas", "2")) {
             String url = "--url=" + cluster.getUrl(0);
             CompletableFuture<String> secondShare = CompletableFuture.supplyAsync(() -> loadShare(url, 1));
             loadShare(url, 0);

@@ -29,7 +29,8 @@ final class RoutingDriverBenchmark {
     private RoutingDriverBenchmark() {}
 
     static void main() throws Exception {
-        try (TestCluster cluster = TestCluster.startFullSpeed("--view-partitions", "3", "--view-replicas", "1")) {
+        try (TestCluster cluster = TestCluster.startFullSpeed(
+                TestCluster.SESSION_READS, "--view-partitions", "3", "--view-replicas", "1")) {
             cluster.execute(
                     "CREATE TABLE items (owner bigint, id bigint, name text, PRIMARY KEY (owner, id))",
                     "SET lockstep.atomicity = 'per_key'",

@@ -45,7 +45,7 @@ class RoutingDriverIT {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        cluster = TestCluster.start("--view-partitions", "3", "--view-replicas", "2");
+        cluster = TestCluster.start(TestCluster.SESSION_READS, "--view-partitions", "3", "--view-replicas", "2");
         cluster.execute(
                 "CREATE TABLE payments (id bigint PRIMARY KEY, account bigint, cents bigint)",
                 "CREATE TABLE lines (basket bigint, line bigint, payload bytea, PRIMARY KEY (basket, line))",

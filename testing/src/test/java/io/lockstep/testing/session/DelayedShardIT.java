@@ -22,7 +22,7 @@ class DelayedShardIT {
 
     @Test
     void delaysOnlyDependentSessions() throws Exception {
-        try (TestCluster cluster = TestCluster.start("--nodes=5")) {
+        try (TestCluster cluster = TestCluster.start(TestCluster.SESSION_READS, "--nodes=5")) {
             cluster.execute(
                     "CREATE TABLE products (product_id bigint PRIMARY KEY, name text NOT NULL)",
                     "CREATE TABLE orders (order_id bigint PRIMARY KEY, product_id bigint REFERENCES products)",

@@ -12,7 +12,7 @@ class ExpiredCutIT {
 
     @Test
     void failsWithRetryableError() throws Exception {
-        try (TestCluster cluster = TestCluster.start("--shards=4");
+        try (TestCluster cluster = TestCluster.start(TestCluster.SESSION_READS, "--shards=4");
                 SqlSession reader = new SqlSession(cluster.connect(2))) {
             reader.execute(
                     "SET lockstep.wait_timeout = '120s'",

@@ -41,7 +41,7 @@ class SessionEdgeCaseIT {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = TestCluster.startFullSpeed("--node-memory", "1g", "--shards", "8");
+        cluster = TestCluster.startFullSpeed(TestCluster.SESSION_READS, "--node-memory", "1g", "--shards", "8");
     }
 
     @Test

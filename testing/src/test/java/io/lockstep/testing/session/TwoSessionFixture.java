@@ -21,7 +21,8 @@ abstract class TwoSessionFixture {
 
     @BeforeAll
     void startCluster() throws Exception {
-        cluster = TestCluster.start("--shards", "8", "--view-partitions", "2", "--view-replicas", "2");
+        cluster = TestCluster.start(
+                TestCluster.SESSION_READS, "--shards", "8", "--view-partitions", "2", "--view-replicas", "2");
         cluster.execute(
                 "CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL CHECK (balance >= 0))",
                 "CREATE TABLE entries (account bigint REFERENCES accounts, id int, note text, PRIMARY KEY (account, id))",

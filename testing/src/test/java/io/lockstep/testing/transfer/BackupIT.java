@@ -35,7 +35,7 @@ class BackupIT {
     @Test
     void restoresOneCutTakenUnderLoadIntoAnotherShardCount() throws Exception {
         String oldToken;
-        try (TestCluster source = TestCluster.start("--shards", "4");
+        try (TestCluster source = TestCluster.start(TestCluster.SESSION_READS, "--shards", "4");
                 ExecutorService executor = Executors.newSingleThreadExecutor()) {
             createSchema(source);
             assertSequenceIsExhausted(source);
@@ -51,7 +51,9 @@ class BackupIT {
         }
         try (TestCluster target = TestCluster.start("--shards", "7")) {
             assertCorruptionIsRefused(target);
+            assertThat(LatestRows.queryRow(target, "SHOW read_consistency")).isEqualTo("latest");
             run("restore", target).requireSuccess();
+            assertThat(LatestRows.queryRow(target, "SHOW read_consistency")).isEqualTo("session");
             assertThat(LatestRows.queryRow(target, "SELECT count(*) = max(id), count(*) > 2 FROM links"))
                     .isEqualTo("t|t");
             assertThat(LatestRows.queryRow(target, "SELECT total FROM link_count"))

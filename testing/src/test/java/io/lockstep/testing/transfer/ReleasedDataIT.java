@@ -46,6 +46,7 @@ class ReleasedDataIT {
             List<Path> blockFiles = listViewBlockFiles(cluster.directory());
             cluster.startStoppedNodes();
 
+            assertThat(LatestRows.queryRow(cluster, "SHOW read_consistency")).isEqualTo("session");
             if (hasFeatureVersion(release)) {
                 String token =
                         Files.readString(cluster.directory().resolve("token")).strip();

@@ -7,10 +7,11 @@ import io.lockstep.testing.faults.history.Write;
 import java.time.Duration;
 import java.util.Random;
 
-/** One client that rebuilds views and changes the schema, or changes the cluster's membership and partitioning. */
+/** One client that rebuilds views and changes the schema, or changes the cluster's membership, partitioning or read consistency. */
 final class AdminWorkload {
     private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(90);
     private static final long SCHEMA_CHANGE_INTERVAL_MILLIS = 1_000;
+    private static final long CONSISTENCY_INTERVAL_MILLIS = 7_000;
     private static final long DRAIN_INTERVAL_MILLIS = 20_000;
 
     private final Recording recording;
@@ -65,7 +66,19 @@ final class AdminWorkload {
         }
     }
 
-    private Call alterSystem(String setting, int value) {
+    /** Tokens matter only under {@code session}, and commits wait only under {@code latest}, so a recording needs both. */
+    void runConsistencyChanges() {
+        try (client) {
+            for (boolean isLatest = false;
+                    !recording.waitForAdminStop(CONSISTENCY_INTERVAL_MILLIS);
+                    isLatest = !isLatest) {
+                alterSystem("read_consistency", isLatest ? "'latest'" : "'session'");
+                alterSystem("staleness_bound_ms", random.nextBoolean() ? 0 : 1 + random.nextInt(100));
+            }
+        }
+    }
+
+    private Call alterSystem(String setting, Object value) {
         client.selectRandomHost(random);
         return client.sendAdminStatement(Kind.ALTER_SYSTEM, "", "ALTER SYSTEM SET " + setting + " = " + value);
     }

@@ -64,6 +64,7 @@ public final class HistoryRecorder implements AutoCloseable {
     public void startAdminClients() {
         startClient(new AdminWorkload(recording, seeds.nextLong())::runSchemaChanges);
         startClient(new AdminWorkload(recording, seeds.nextLong())::runMembershipChanges);
+        startClient(new AdminWorkload(recording, seeds.nextLong())::runConsistencyChanges);
     }
 
     /** Records the recovery and a stable period under load, stops the clients and records the final state. Call it once all faults have ended. */
