@@ -20,6 +20,7 @@ import io.lockstep.protocol.view.client.RoutingViewClient;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.rpc.SharedCallQueues;
 import io.lockstep.shard.leader.LeaderMemory;
 import io.lockstep.storage.StateStoreFactory;
 import io.lockstep.view.ViewHost;
@@ -136,10 +137,11 @@ public final class Node {
         }
         LocalViews views = startViews(cluster, reporter, guard);
         AuditHost.start(runtime, cluster, config.memory().auditBytes());
+        SharedCallQueues forwardedReads = new SharedCallQueues();
         gateway = new Gateway(
                 runtime,
                 cluster,
-                lane -> new RoutingViewClient(runtime, lane, cluster, views),
+                lane -> new RoutingViewClient(runtime, lane, cluster, views, forwardedReads),
                 lane -> new ShardClient(runtime, lane, cluster, shardLanes::getVoterTerm),
                 new GatewayMemory(
                         memory.createPool(MemoryPlan.Pool.QUERY_OPERATORS),

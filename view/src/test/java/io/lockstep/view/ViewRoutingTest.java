@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.view.EncodedShape;
@@ -185,8 +186,10 @@ class ViewRoutingTest {
         Multiset<Integer> requestNodeIds = HashMultiset.create();
         AtomicInteger delayedNodeId = new AtomicInteger(slowNodeId);
         simulation.network().setInterceptor((sender, destination, message) -> {
-            if (message instanceof RpcEndpoint.Request(long _, ViewMessage.Read _)) {
-                requestNodeIds.add(destination.nodeId());
+            if (message instanceof RpcEndpoint.Request request) {
+                requestNodeIds.add(
+                        destination.nodeId(),
+                        Iterables.size(Iterables.filter(request.listBodies(), ViewMessage.Read.class)));
             }
             if (sender.nodeId() != delayedNodeId.get() || destination.nodeId() != GATEWAY_NODE_ID) {
                 return message;

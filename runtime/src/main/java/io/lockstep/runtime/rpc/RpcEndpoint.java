@@ -3,6 +3,7 @@ package io.lockstep.runtime.rpc;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Lists;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Endpoint;
@@ -14,8 +15,11 @@ import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.async.TimeoutQueue;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Adds request and response matching to an {@link Endpoint}. Use it on the event loop of its lane. */
 public final class RpcEndpoint {
@@ -29,16 +33,26 @@ public final class RpcEndpoint {
         void onRequest(Address sender, Message request, Consumer<Message> responder);
     }
 
-    public record Request(long callId, Message body) implements Message {}
+    public record Request(long callId, Message body) implements Message {
+        /** Returns the body, or those of its {@link Batch}. */
+        public List<Message> listBodies() {
+            return body instanceof Batch batch ? Lists.transform(batch.entries(), BatchEntry::body) : List.of(body);
+        }
+    }
 
     public record Response(long callId, Message body) implements Message {}
+
+    /** The requests of several endpoints of one node, or those of their responses that were ready at once. */
+    public record Batch(List<BatchEntry> entries) implements Message {}
+
+    public record BatchEntry(Address caller, long callId, Message body) {}
 
     /** Tells a caller that its request is still being served, and asks whether it still waits. */
     record KeepAlive(long callId) implements Message {}
 
     record KeepAliveResponse(boolean isWaiting) implements Message {}
 
-    private abstract class PendingCall extends TimeoutQueue.Entry implements Cancellable {
+    abstract class PendingCall extends TimeoutQueue.Entry implements Cancellable {
         final Address destination;
         final long timeoutNanos;
         private long callId;
@@ -55,6 +69,11 @@ public final class RpcEndpoint {
         void onKeepAlive() {}
 
         final void send(Message request) {
+            endpoint.send(destination, new Request(register(), request));
+        }
+
+        /** Starts the timeout, and returns the id that the request must carry. */
+        final long register() {
             if (lastCallId == 0) {
                 // A well-known address can receive responses to the calls of an earlier process.
                 lastCallId = endpoint.loop().random().nextLong();
@@ -62,7 +81,7 @@ public final class RpcEndpoint {
             callId = ++lastCallId;
             pendingCalls.put(callId, this);
             timeouts.add(this, timeoutNanos);
-            endpoint.send(destination, new Request(callId, request));
+            return callId;
         }
 
         @Override
@@ -81,7 +100,11 @@ public final class RpcEndpoint {
     private record Responder(RpcEndpoint rpc, Address caller, long callId) implements Consumer<Message> {
         @Override
         public void accept(Message response) {
-            rpc.endpoint.send(caller, new Response(callId, response));
+            if (rpc.batchResponses != null && rpc.batchSenderId == caller.nodeId()) {
+                rpc.batchResponses.add(new BatchEntry(caller, callId, response));
+            } else {
+                rpc.endpoint.send(caller, new Response(callId, response));
+            }
         }
     }
 
@@ -90,6 +113,11 @@ public final class RpcEndpoint {
     private final Endpoint endpoint;
     private final TimeoutQueue timeouts;
     private long lastCallId;
+
+    /** Present while the requests of a batch are handled. */
+    private @Nullable List<BatchEntry> batchResponses;
+
+    private int batchSenderId;
 
     private RpcEndpoint(Function<MessageHandler, Endpoint> binder, RequestHandler handler) {
         this.handler = handler;
@@ -145,7 +173,18 @@ public final class RpcEndpoint {
             Consumer<Message> onResponse,
             Runnable onTimeout,
             Runnable onKeepAlive) {
-        PendingCall call = new PendingCall(destination, timeoutNanos) {
+        PendingCall call = createCall(destination, timeoutNanos, onResponse, onTimeout, onKeepAlive);
+        call.send(request);
+        return call;
+    }
+
+    PendingCall createCall(
+            Address destination,
+            long timeoutNanos,
+            Consumer<Message> onResponse,
+            Runnable onTimeout,
+            Runnable onKeepAlive) {
+        return new PendingCall(destination, timeoutNanos) {
             @Override
             void onResponse(Message response) {
                 onResponse.accept(response);
@@ -161,8 +200,25 @@ public final class RpcEndpoint {
                 onKeepAlive.run();
             }
         };
-        call.send(request);
-        return call;
+    }
+
+    TimeoutQueue timeouts() {
+        return timeouts;
+    }
+
+    /** Completes the calls of this endpoint, and passes the other {@code responses} to the endpoints of this node that await them. */
+    void deliverResponses(List<BatchEntry> responses) {
+        Address ownAddress = endpoint.address();
+        for (BatchEntry response : responses) {
+            if (!response.caller().equals(ownAddress)) {
+                endpoint.send(response.caller(), new Response(response.callId(), response.body()));
+            }
+        }
+        for (BatchEntry response : responses) {
+            if (response.caller().equals(ownAddress)) {
+                completeCall(response.callId(), response.body());
+            }
+        }
     }
 
     /**
@@ -190,18 +246,37 @@ public final class RpcEndpoint {
                 Responder responder = new Responder(this, sender, callId);
                 if (body instanceof KeepAlive keepAlive) {
                     responder.accept(new KeepAliveResponse(tryRenewTimeout(keepAlive.callId())));
+                } else if (body instanceof Batch batch) {
+                    responder.accept(handleBatch(sender, batch));
                 } else {
                     handler.onRequest(sender, body, responder);
                 }
             }
-            case Response(long callId, Message body) -> {
-                PendingCall call = pendingCalls.remove(callId);
-                if (call != null) {
-                    timeouts.remove(call);
-                    call.onResponse(body);
-                }
-            }
+            case Response(long callId, Message body) -> completeCall(callId, body);
             default -> handler.onRequest(sender, message, _ -> {});
+        }
+    }
+
+    private Batch handleBatch(Address sender, Batch batch) {
+        List<BatchEntry> responses = new ArrayList<>(batch.entries().size());
+        batchResponses = responses;
+        batchSenderId = sender.nodeId();
+        try {
+            for (BatchEntry request : batch.entries()) {
+                handler.onRequest(
+                        request.caller(), request.body(), new Responder(this, request.caller(), request.callId()));
+            }
+        } finally {
+            batchResponses = null;
+        }
+        return new Batch(responses);
+    }
+
+    private void completeCall(long callId, Message response) {
+        PendingCall call = pendingCalls.remove(callId);
+        if (call != null) {
+            timeouts.remove(call);
+            call.onResponse(response);
         }
     }
 

@@ -7,10 +7,12 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -22,9 +24,10 @@ class ForwardedReadBenchmark extends ScriptedSimulationBase {
     private static final int MAX_VIEW_DELAY_MILLIS = 30;
     private static final int COMMON_VIEW_DELAY_MILLIS = 70;
 
-    /** Two quiet gateways with 40 connections each read from servers that stall. */
-    @Test
-    void printLatenciesThroughGateways() {
+    /** Two quiet gateways read from servers that may stall. A frame carries what one lane sends to one node at one time. */
+    @ParameterizedTest
+    @CsvSource({"8, false", "80, false", "240, false", "80, true", "240, true"})
+    void printLatenciesThroughGateways(int connectionCount, boolean hasStalls) {
         startCluster(
                 NODE_COUNT + 2,
                 new ClusterSettings(16, 3, 8, 3, 8, 2, 300),
@@ -32,21 +35,30 @@ class ForwardedReadBenchmark extends ScriptedSimulationBase {
         PageTraffic.createSchema(cluster);
         NoisyMachines.addNetworkDelay(simulation);
         List<Integer> serverIds = cluster.nodeIds().subList(0, NODE_COUNT);
-        NoisyMachines.startStalls(simulation, serverIds);
+        if (hasStalls) {
+            NoisyMachines.startStalls(simulation, serverIds);
+        }
         PageTraffic traffic = new PageTraffic(cluster);
         serverIds.forEach(traffic::startWriter);
-        for (int connection = 0; connection < 80; connection++) {
+        for (int connection = 0; connection < connectionCount; connection++) {
             traffic.startReader(NODE_COUNT + connection % 2, /* forgetsToken= */ false);
         }
+        Set<List<?>> frames = new HashSet<>();
         LongAdder requestCount = new LongAdder();
-        simulation.network().setInterceptor((_, _, message) -> {
-            requestCount.add(message instanceof RpcEndpoint.Request(long _, ViewMessage.Read _) ? 1 : 0);
+        simulation.network().setInterceptor((sender, destination, message) -> {
+            if (message instanceof RpcEndpoint.Request request
+                    && request.listBodies().getFirst() instanceof ViewMessage.Read) {
+                requestCount.add(request.listBodies().size());
+                frames.add(List.of(simulation.nowNanos(), sender, destination.nodeId()));
+            }
             return message;
         });
 
-        simulation.runFor(Duration.ofSeconds(5));
+        simulation.runFor(Duration.ofSeconds(2));
 
-        System.out.printf("through gateways: session %s; %s requests%n", traffic.reads, requestCount);
+        System.out.printf(
+                "%d connections through gateways, stalls %s: session %s; %s requests in %d frames%n",
+                connectionCount, hasStalls, traffic.reads, requestCount, frames.size());
     }
 
     @ParameterizedTest

@@ -76,8 +76,10 @@ class PagedReadSimulationTest extends ScriptedSimulationBase {
         AtomicBoolean hasRequestedSecondPage = new AtomicBoolean();
         simulation.network().setInterceptor((sender, _, message) -> {
             if (sender.nodeId() == GATEWAY_ID
-                    && message instanceof RpcEndpoint.Request(long _, ViewMessage.Read read)
-                    && read.request().isExactCut()) {
+                    && message instanceof RpcEndpoint.Request request
+                    && request.listBodies().stream()
+                            .anyMatch(body -> body instanceof ViewMessage.Read read
+                                    && read.request().isExactCut())) {
                 hasRequestedSecondPage.set(true);
                 return null;
             }

@@ -103,6 +103,21 @@ class StableCutSimulationTest extends ScriptedSimulationBase {
         assertThat(traffic.visibility.getPercentile(99)).as("visibility").isLessThan(VISIBILITY_LIMIT_MILLIS);
     }
 
+    /** The node's replica is behind the stable cut of the others, but not so far that it declines reads. */
+    @Test
+    void sessionDoesNotWaitForTheSlowReplicaOfItsOwnNode() {
+        NoisyMachines.delayViews(simulation, nodeId -> nodeId == 5 ? MILLISECONDS.toNanos(90) : 0);
+        traffic.startWriter(0);
+        runForSeconds(1);
+        traffic.startReader(5, /* forgetsToken= */ false);
+
+        runForSeconds(3);
+
+        assertThat(traffic.reads.getPercentile(99))
+                .as("wait for the local replica")
+                .isLessThan(10);
+    }
+
     @Test
     void lastWriteOfAnIdleClusterBecomesVisible() {
         cluster.executeSql(0, "CREATE TABLE unchanged (id bigint PRIMARY KEY)");

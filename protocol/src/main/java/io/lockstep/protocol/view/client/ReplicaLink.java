@@ -4,19 +4,23 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.Service;
+import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.rpc.CallBatcher;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.runtime.rpc.SharedCallQueues;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The reads of one event loop to one view node, and how long that takes to answer. See journal/design/forwarded-reads.md. */
 final class ReplicaLink {
     private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
+    private static final int MAX_BATCHED_ROW_COUNT = 1000;
     private static final int SMOOTHING_SAMPLE_COUNT = 8;
 
     /** One pause or one costly read must not keep a node unused for long. */
@@ -41,6 +45,7 @@ final class ReplicaLink {
     private final RpcEndpoint rpc;
     private final EventLoop loop;
     private final Address address;
+    private final CallBatcher batcher;
     private final boolean isLocal;
     private int sentCallCount;
     private long averageNanos;
@@ -51,7 +56,7 @@ final class ReplicaLink {
     private long penaltyEndNanos;
     private long unavailableEndNanos;
 
-    ReplicaLink(RpcEndpoint rpc, int nodeId) {
+    ReplicaLink(RpcEndpoint rpc, int nodeId, SharedCallQueues queues) {
         this.rpc = rpc;
         this.nodeId = nodeId;
         loop = rpc.endpoint().loop();
@@ -60,6 +65,7 @@ final class ReplicaLink {
         // Gateways with few loops still spread over all the loops of a larger replica.
         int lane = isLocal ? own.lane() : Math.floorMod(own.lane() + own.nodeId(), NodeRuntime.LANE_COUNT);
         address = Service.VIEW_READ.addressOn(nodeId, lane);
+        batcher = new CallBatcher(rpc, address, CALL_TIMEOUT_NANOS, queues);
         progressNanos = loop.nowNanos();
         penaltyEndNanos = progressNanos;
         unavailableEndNanos = progressNanos;
@@ -69,7 +75,6 @@ final class ReplicaLink {
         return isLocal;
     }
 
-    /** The calls of one loop iteration share a frame. */
     Cancellable call(ViewMessage.Read read, Caller caller) {
         long nowNanos = loop.nowNanos();
         if (sentCallCount == 0) {
@@ -78,9 +83,18 @@ final class ReplicaLink {
         }
         sentCallCount++;
         Call call = new Call(caller, nowNanos);
-        call.rpcCall =
-                rpc.call(address, read, CALL_TIMEOUT_NANOS, call, () -> call.accept(NO_RESPONSE), call::onKeepAlive);
+        Runnable onTimeout = () -> call.accept(NO_RESPONSE);
+        call.rpcCall = isLocal || !isSmall(read)
+                ? rpc.call(address, read, CALL_TIMEOUT_NANOS, call, onTimeout, call::onKeepAlive)
+                : batcher.call(read, call, onTimeout, call::onKeepAlive);
         return call;
+    }
+
+    /** The pages of scans would delay the other reads of their batch, and should run on all loops of the replica. */
+    private static boolean isSmall(ViewMessage.Read read) {
+        ReadRequest request = read.request();
+        return !(request.isExactCut() && request.limit() > MAX_BATCHED_ROW_COUNT)
+                && ViewQuery.estimateBytes(read.shape(), request) <= ViewQuery.MAX_SMALL_BYTES;
     }
 
     /** A node with unanswered reads is at least as slow as the time since its last response, which exposes a pause. */

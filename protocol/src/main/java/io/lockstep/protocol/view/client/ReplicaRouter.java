@@ -13,6 +13,7 @@ import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.PeerHealth;
 import io.lockstep.runtime.async.TimeoutQueue;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.runtime.rpc.SharedCallQueues;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -57,6 +58,7 @@ final class ReplicaRouter {
     final EventLoop loop;
     final TimeoutQueue timeouts;
     private final PeerHealth peerHealth;
+    private final SharedCallQueues queues;
     private final int localNodeId;
     private final Int2ObjectMap<ReplicaLink> linksByNodeId = new Int2ObjectOpenHashMap<>();
     private final Map<Long, Long> lagAcceptanceDeadlines = new HashMap<>();
@@ -65,9 +67,10 @@ final class ReplicaRouter {
     private long stableCut;
     private long stableCutExpiryNanos;
 
-    ReplicaRouter(RpcEndpoint rpc, ClusterView cluster, PeerHealth peerHealth) {
+    ReplicaRouter(RpcEndpoint rpc, ClusterView cluster, PeerHealth peerHealth, SharedCallQueues queues) {
         this.peerHealth = peerHealth;
         this.rpc = rpc;
+        this.queues = queues;
         this.cluster = cluster;
         loop = rpc.endpoint().loop();
         timeouts = new TimeoutQueue(loop);
@@ -94,15 +97,14 @@ final class ReplicaRouter {
     }
 
     /**
-     * Returns the replicas among {@code nodeIds} that this loop reads. They are always the same few, because every
+     * Returns the replicas among {@code nodeIds} that this node reads. They are always the same few, because every
      * further peer costs it a TLS handshake and separate packets.
      */
     List<ReplicaLink> listCandidates(List<Integer> nodeIds, long nowNanos) {
         List<ReplicaLink> candidates = new ArrayList<>(MAX_REMOTE_CANDIDATES + 1);
-        int start = localNodeId + rpc.endpoint().address().lane();
         int usableCount = 0;
         for (int i = 0; i < nodeIds.size(); i++) {
-            int nodeId = nodeIds.get(Math.floorMod(start + i, nodeIds.size()));
+            int nodeId = nodeIds.get(Math.floorMod(localNodeId + i, nodeIds.size()));
             if (nodeId == localNodeId || usableCount < MAX_REMOTE_CANDIDATES) {
                 ReplicaLink link = getLink(nodeId);
                 candidates.add(link);
@@ -116,18 +118,23 @@ final class ReplicaRouter {
     private ReplicaLink getLink(int nodeId) {
         ReplicaLink link = linksByNodeId.get(nodeId);
         if (link == null) {
-            link = new ReplicaLink(rpc, nodeId);
+            link = new ReplicaLink(rpc, nodeId, queues);
             linksByNodeId.put(nodeId, link);
         }
         return link;
     }
 
     /** The delay grows with {@code pendingCallCount}, so that a late cut does not draw requests to every replica. */
-    long getHedgeDelayNanos(ReplicaLink link, int pendingCallCount) {
+    long getHedgeDelayNanos(ReplicaLink link, ReadRequest request, int pendingCallCount) {
         long baseNanos = Math.max(HEDGE_LATENCY_FACTOR * averageLatencyNanos, MIN_HEDGE_DELAY_NANOS);
-        return link.isLocal()
+        return link.isLocal() && !isStableElsewhere(request)
                 ? LOCAL_HEDGE_DELAY_NANOS
                 : Math.min(baseNanos * pendingCallCount * pendingCallCount, MAX_HEDGE_DELAY_NANOS);
+    }
+
+    /** Returns whether the other replicas almost certainly have the cut of {@code request}, so that it need not wait for the local one. */
+    boolean isStableElsewhere(ReadRequest request) {
+        return stableCut > 0 && request.cut() <= stableCut;
     }
 
     void recordResponse(long startNanos, long reportedStableCut) {

@@ -149,7 +149,7 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable, Replic
         long waitNanos = Math.clamp(timeoutNanos - (nowNanos - startNanos), 0, MAX_REPLICA_WAIT_NANOS);
         var read = new ViewMessage.Read(query.shape(), query.request(), waitNanos, acceptsLag);
         callsByNodeId.put(link.nodeId, link.call(read, this));
-        router.timeouts.add(this, router.getHedgeDelayNanos(link, callsByNodeId.size()));
+        router.timeouts.add(this, router.getHedgeDelayNanos(link, query.request(), callsByNodeId.size()));
         return true;
     }
 

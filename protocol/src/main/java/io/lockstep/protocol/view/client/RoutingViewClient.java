@@ -15,6 +15,7 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.runtime.rpc.SharedCallQueues;
 import io.lockstep.sql.SqlException;
 import io.lockstep.storage.ByteKey;
 import java.util.List;
@@ -30,10 +31,16 @@ public final class RoutingViewClient implements ViewClient {
     private final CutPins pins;
 
     public RoutingViewClient(NodeRuntime runtime, int lane, ClusterView cluster, LocalViews localViews) {
+        this(runtime, lane, cluster, localViews, new SharedCallQueues());
+    }
+
+    /** The clients with the same {@code queues} forward their reads in common batches. */
+    public RoutingViewClient(
+            NodeRuntime runtime, int lane, ClusterView cluster, LocalViews localViews, SharedCallQueues queues) {
         this.lane = lane;
         this.localViews = localViews;
         RpcEndpoint rpc = RpcEndpoint.bindClient(runtime.network(), lane);
-        router = new ReplicaRouter(rpc, cluster, runtime.network().getPeerHealth());
+        router = new ReplicaRouter(rpc, cluster, runtime.network().getPeerHealth(), queues);
         sharedReads = new SharedReads(router);
         pins = new CutPins(rpc.endpoint());
     }
@@ -89,7 +96,9 @@ public final class RoutingViewClient implements ViewClient {
 
         @Override
         public @Nullable LoopFuture<Boolean> awaitLocalCut(ReadRequest request, long timeoutNanos) {
-            return localRead.awaitCut(request, router.acceptsLag(dataflowId), timeoutNanos);
+            return router.isStableElsewhere(request)
+                    ? null
+                    : localRead.awaitCut(request, router.acceptsLag(dataflowId), timeoutNanos);
         }
 
         @Override

@@ -21,7 +21,6 @@ final class SharedReads {
     private static final long DEADLINE_TOLERANCE_NANOS = MILLISECONDS.toNanos(20);
 
     private static final int SLOT_COUNT = 256;
-    private static final int MAX_QUERY_BYTES = 8 << 10;
     private static final int MAX_RESULT_BYTES = 16 << 10;
 
     private static final class Result {
@@ -73,7 +72,7 @@ final class SharedReads {
     }
 
     LoopFuture<Page> read(ViewQuery query, long timeoutNanos) {
-        if (query.estimateBytes() > MAX_QUERY_BYTES) {
+        if (ViewQuery.estimateBytes(query.shape(), query.request()) > ViewQuery.MAX_SMALL_BYTES) {
             return RoutedRead.start(router, query, timeoutNanos);
         }
         int slot = getSlot(query);

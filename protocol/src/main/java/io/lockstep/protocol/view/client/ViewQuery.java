@@ -9,6 +9,8 @@ import java.util.Objects;
 
 /** A request together with its encoded {@code ReadShape}, and a hash that is equal for all that have the same rows. */
 record ViewQuery(long dataflowId, byte[] shape, ReadRequest request, int rowsHash) {
+    static final int MAX_SMALL_BYTES = 8 << 10;
+
     static ViewQuery of(long dataflowId, ByteKey shape, ReadRequest request) {
         return new ViewQuery(
                 dataflowId, shape.bytes(), request, shape.hashCode() + (int) KeyCodec.hash(request.from()));
@@ -28,7 +30,7 @@ record ViewQuery(long dataflowId, byte[] shape, ReadRequest request, int rowsHas
                 && Arrays.equals(shape, other.shape);
     }
 
-    long estimateBytes() {
+    static long estimateBytes(byte[] shape, ReadRequest request) {
         return (long) shape.length
                 + request.from().length
                 + (request.to() == null ? 0 : request.to().length)
