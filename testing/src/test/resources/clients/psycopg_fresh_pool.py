@@ -22,7 +22,9 @@ def run_worker(counter_id: int) -> tuple[int, int]:
         version += 1
         try:
             with random.choice(pools).connection() as connection:
-                connection.execute("UPDATE counters SET version = greatest(version, %s) WHERE id = %s", (version, counter_id))
+                connection.execute(
+                    "UPDATE counters SET version = greatest(version, %s) WHERE id = %s", (version, counter_id)
+                )
             for _ in range(READS_PER_WRITE):
                 with random.choice(pools).connection() as connection:
                     rows = connection.execute("SELECT version FROM versions WHERE id = %s", [counter_id]).fetchall()

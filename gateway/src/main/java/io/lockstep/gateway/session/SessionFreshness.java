@@ -1,5 +1,7 @@
 package io.lockstep.gateway.session;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.ConfirmedCuts;
 import io.lockstep.gateway.lane.Lane;
@@ -12,6 +14,8 @@ import io.lockstep.sql.SqlState;
 
 /** A session's part in {@link ReadFreshness}: its reads follow all acknowledged writes, and its commits precede all later reads. */
 public final class SessionFreshness {
+    private static final long CONNECTION_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
     private final Session session;
     private final Lane lane;
     private final ConfirmedCuts confirmedCuts;
@@ -80,6 +84,27 @@ public final class SessionFreshness {
     /** Records a statement that writes rows or changes the schema. One that changes nothing may have seen a commit that is in no cut. */
     public void recordWrite() {
         hasWrites = true;
+    }
+
+    /** Precedes a commit. Without the controller it could not be acknowledged, and an error before it is safe to retry. */
+    LoopFuture<Void> awaitController() {
+        if (canAcknowledgeCommits()) {
+            return LoopFuture.DONE;
+        }
+        long deadlineNanos = lane.loop().nowNanos() + session.settings().waitTimeoutNanos();
+        return Futures.repeatWhile(() -> !canAcknowledgeCommits(), () -> {
+            if (lane.loop().nowNanos() - deadlineNanos >= 0) {
+                throw new SqlException(
+                        SqlState.LOCK_NOT_AVAILABLE,
+                        "lockstep.wait_timeout expired: node %d has lost the controller, which commits need under read_consistency = 'latest'"
+                                .formatted(lane.runtime().nodeId()));
+            }
+            return session.sleep(CONNECTION_POLL_INTERVAL_NANOS);
+        });
+    }
+
+    private boolean canAcknowledgeCommits() {
+        return lane.cluster().isConnected() || !getClusterFreshness().delaysCommits();
     }
 
     /** Waits, if the transaction has committed writes, until every read under {@code latest} sees them. Fails only with 08007. */

@@ -210,7 +210,10 @@ public final class SessionToken {
      * here, so it also contains everything that the session did before. The shard's own log orders its own positions.
      */
     LoopFuture<Void> awaitCausalDependencies(int shardId) {
-        LoopFuture<Void> admission = awaitPositions(shardId);
+        LoopFuture<Void> connection = session.freshness().awaitController();
+        LoopFuture<Void> admission = connection.hasSucceeded()
+                ? awaitPositions(shardId)
+                : connection.thenCompose(_ -> awaitPositions(shardId));
         if (admission.isDone()) {
             return admission;
         }

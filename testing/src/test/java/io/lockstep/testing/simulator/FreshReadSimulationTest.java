@@ -54,6 +54,16 @@ class FreshReadSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void writeIsRefusedBeforeItsCommitWhileTheControllerIsLost() {
+        ScriptedSession session = startCounters(ReadFreshness.INITIAL_LATEST);
+        dropMessages(FeedMessage.Update.class);
+        runForSeconds(4);
+
+        assertThat(session.query(WRITE)).isEqualTo("ERROR 55P03");
+        assertThat(session.query("SELECT version FROM counters WHERE id = 1")).isEqualTo("0");
+    }
+
+    @Test
     void readWithoutAConfirmedCutFailsUnlessItsSessionNeedsNone() {
         ScriptedSession session = startCounters(ReadFreshness.INITIAL_LATEST);
         dropMessages(ControllerMessage.ConfirmCut.class);
