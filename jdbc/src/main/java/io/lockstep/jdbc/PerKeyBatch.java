@@ -7,15 +7,12 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import org.postgresql.PGConnection;
 import org.postgresql.jdbc.PreferQueryMode;
-import org.postgresql.util.ServerErrorMessage;
 
 /**
  * Runs an auto-commit batch that pgjdbc would divide in a {@code per_key} block. Unlike the separate requests, a block can
- * deadlock, meet a new leader or schema, and exceed the limits of a transaction, so the batch may have to be sent again.
+ * deadlock, or meet a new leader or schema, so the batch may have to be sent again.
  */
 final class PerKeyBatch {
-    /** The shard key values that a transaction can lock. */
-    private static final int MAX_KEY_COUNT = 10_000;
 
     private static final int MAX_ATTEMPTS = 10;
 
@@ -42,7 +39,7 @@ final class PerKeyBatch {
 
     Object execute(Statement original, Invocation call, StatementCopier copier) throws SQLException {
         boolean isRepeatable = recording.isRepeatable();
-        if (!mayBeDivided() || (!isRepeatable && recording.getBatchSize() > MAX_KEY_COUNT)) {
+        if (!mayBeDivided()) {
             return call.applyTo(original);
         }
         Statement statement = original;
@@ -56,13 +53,10 @@ final class PerKeyBatch {
                     topology.recordBatchDeadlock();
                 }
                 boolean isConflict = isDeadlock || "40001".equals(failure.getSQLState());
-                if (!canRepeat || connection.isClosed() || !(isConflict || exceedsTransaction(failure))) {
+                if (!canRepeat || connection.isClosed() || !isConflict) {
                     throw failure;
                 }
                 statement = copier.copyStatement();
-                if (!isConflict) {
-                    return call.applyTo(statement);
-                }
             }
         }
     }
@@ -108,14 +102,5 @@ final class PerKeyBatch {
             }
             connection.rollback();
         }
-    }
-
-    /** Returns whether the block as a whole was too large, unlike one of its rows, and has committed no bulk write. */
-    private static boolean exceedsTransaction(SQLException failure) {
-        String message = ServerErrors.getField(
-                ServerErrors.streamErrors(failure).findFirst().orElseThrow(), ServerErrorMessage::getMessage);
-        return ("54000".equals(failure.getSQLState()) || "53200".equals(failure.getSQLState()))
-                && message.contains("transaction")
-                && !message.contains("already committed");
     }
 }

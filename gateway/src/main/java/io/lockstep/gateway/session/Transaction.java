@@ -63,6 +63,10 @@ public final class Transaction implements TransactionContext {
         isContinuedByQuery = isContinued;
     }
 
+    public boolean isContinuedByQuery() {
+        return isContinuedByQuery;
+    }
+
     /** Returns the rows of the running statement's queries with FOR UPDATE, by result name. */
     public Map<String, List<Object[]>> getLockedResults() {
         return lockedResults;

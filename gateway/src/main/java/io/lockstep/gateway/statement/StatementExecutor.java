@@ -233,9 +233,14 @@ public final class StatementExecutor {
             session.freshness().recordWrite();
         }
         if (statement.command() instanceof Command.Subscribe
-                && session.schema().isActive()
+                && (session.schema().isActive() || session.coordinator().rows().isActive())
                 && !session.coordinator().isInBlock()) {
             // A feed does not end, so it is the end of its script.
+            if (transaction.isContinuedByQuery()) {
+                throw new SqlException(
+                        SqlState.ACTIVE_SQL_TRANSACTION,
+                        "SUBSCRIBE must be the last statement of a query string that writes");
+            }
             return replies.writeAfter(session.coordinator().commit(), false)
                     .thenCompose(_ -> bindToCatalog(portal, rowLimit));
         }

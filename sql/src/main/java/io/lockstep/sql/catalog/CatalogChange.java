@@ -87,7 +87,8 @@ public sealed interface CatalogChange {
      * Applies {@code change} and records its undo in the lock of its transaction, which {@code lock} identifies. Unless
      * {@code isFirst}, that lock must exist. Changes of users are not undone, so they belong in the commit point.
      *
-     * @param commitsEarlierChanges whether the transaction's earlier changes become permanent, although their locks remain
+     * @param commitsEarlierChanges whether the transaction's earlier changes become permanent, although their locks remain.
+     *     Only the logs of released versions have it
      */
     record Provisional(TableLock lock, boolean isFirst, CatalogChange change, boolean commitsEarlierChanges)
             implements CatalogChange {

@@ -359,6 +359,24 @@ class DriverSessionIT {
     }
 
     @Test
+    void perKeyBatchBeyondTheLimitOfATransactionLeavesNoRow() throws Exception {
+        cluster.execute("CREATE TABLE blobs (k int, i int, data text, PRIMARY KEY (k, i))");
+        try (Connection connection = connect(cluster);
+                PreparedStatement insert =
+                        connection.prepareStatement("INSERT INTO blobs VALUES (0, ?, repeat('x', 120000))")) {
+            new SqlSession(connection).execute("SET lockstep.atomicity = 'per_key'");
+            for (int i = 0; i <= 600; i++) {
+                insert.setInt(1, i % 600);
+                insert.addBatch();
+            }
+
+            assertThatThrownBy(insert::executeBatch).isInstanceOf(SQLException.class);
+            assertThat(queryValue(connection, "SELECT count(*) FROM blobs WHERE k = 0"))
+                    .isEqualTo("0");
+        }
+    }
+
+    @Test
     void failedPerKeyBatchWithStreamsLeavesNoRow() throws Exception {
         cluster.execute("CREATE TABLE chunks (k int, i int CHECK (i < 300), data bytea, PRIMARY KEY (k, i))");
         try (Connection connection = connect(cluster);

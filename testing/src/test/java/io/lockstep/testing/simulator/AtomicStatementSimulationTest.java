@@ -41,6 +41,21 @@ class AtomicStatementSimulationTest extends ScriptedSimulationBase {
         assertThat(reader.execute("TABLE prices")).isEqualTo("2,100000");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "CREATE TABLE notes (id int PRIMARY KEY); "})
+    void feedEndsItsScript(String ddl) {
+        String script = ddl + "INSERT INTO products VALUES (1, 1); COPY (SUBSCRIBE prices) TO STDOUT";
+
+        writer.sendQuery(script + "; INSERT INTO products VALUES (2, 1)");
+        runForSeconds(5);
+        assertThat(reader.execute("SELECT count(*) FROM products")).isEqualTo("0");
+        assertThat(writer.awaitResult()).isEqualTo("ERROR 25001");
+
+        writer.sendQuery(script);
+        runForSeconds(5);
+        assertThat(reader.execute("SELECT count(*) FROM products")).isEqualTo("1");
+    }
+
     @Test
     void violationInOneRowUndoesALargeUpdate() {
         insertProducts(20_000);
