@@ -96,3 +96,8 @@ one of a few percent. No answer was wrong.
 5. **Each index still computes its own aggregates and product table.** See [reading ahead](projector-read-ahead.md#what-remains).
 
 The local cluster of `bench/schedules/noisy.toml` has only run in small forms. Its one full-size trial timed out without output, after a race at start-up that is now fixed. Whether it shows the latencies above is unknown.
+
+## The question for 2716340f at full size
+
+Redundant streams, parent keys, pacing, failover and atomic commit were each measured on at most twelve machines and 8 million orders. Which limits hold with all of them on 24 machines
+and 250 million orders, and which stage waits there? Only that size has the stolen time of 24 hosts, 23,000 write connections and projector state beyond the caches.
