@@ -34,6 +34,8 @@ COUNTERS = {
     "Fsyncs": "wal_sync_seconds_count",
     "Peer frames": "peer_sent_frames_total",
     "Peer bytes": "peer_sent_bytes_total",
+    "Packets sent and received": "network.packets",
+    "Bytes sent and received": "network.bytes",
     "Bytes written to disk": "disk.written_bytes",
     "Writes that wait for admission": "gateway_admission_waits_total",
     "Reference checks that ask a shard": "shard_reference_requests_total",
@@ -103,7 +105,7 @@ def print_cores(periods: list[Period], servers: list[Recording]) -> None:
         busy_cores = sum(total[f"cpu.{state}"] for state in ("user", "nice", "system", "irq", "softirq"))
         stalled_cores = sum(rates_by_host[host.name]["stalled_seconds"] * host.core_count for host in servers)
         read_rate = total["gateway_reads_total"]
-        has_traffic = read_rate > total["gateway_writes_total"] > 0
+        has_traffic = read_rate > total["gateway_writes_total"] >= 1
         columns.append(
             {
                 "Computing": format_number(total["process.user"]),

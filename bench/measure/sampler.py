@@ -38,7 +38,14 @@ def read_machine_counters() -> Counters:
     ]
     counters["disk.read_bytes"] = sum(int(fields[5]) for fields in disks) * SECTOR_BYTES
     counters["disk.written_bytes"] = sum(int(fields[9]) for fields in disks) * SECTOR_BYTES
-    return counters
+    return counters | read_network_counters()
+
+
+def read_network_counters() -> Counters:
+    """Covers the interface that has sent and received the most packets, since a tunnel repeats them on another."""
+    rows = [line.replace(":", " ").split() for line in read_lines("/proc/net/dev")[2:]]
+    fields = max([row for row in rows if row[0] != "lo"] or rows, key=lambda row: int(row[2]) + int(row[10]))
+    return {"network.packets": int(fields[2]) + int(fields[10]), "network.bytes": int(fields[1]) + int(fields[9])}
 
 
 def read_process_counters(pid: int) -> Counters:
@@ -49,7 +56,8 @@ def read_process_counters(pid: int) -> Counters:
         for task in Path(f"/proc/{pid}/task").iterdir():
             try:
                 name, user_seconds, system_seconds = read_task_times(task)
-                if re.fullmatch(r"loop-\d+", name):
+                # A native thread has the name of the loop that started it, which is listed first.
+                if re.fullmatch(r"loop-\d+", name) and f"busy.{name}" not in counters:
                     counters[f"busy.{name}"] = user_seconds + system_seconds
                     counters[f"runnable.{name}"] = int((task / "schedstat").read_text().split()[1]) / 1e9
             except OSError:
