@@ -5,11 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.runtime.PacingPolicy;
+import io.lockstep.simulation.NetworkConditions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -55,10 +57,38 @@ class ReplicationRoundTest {
     }
 
     @Test
+    void roundsLengthenWhileTheNetworkIsSlowAndThenReturn() {
+        cluster.simulation
+                .network()
+                .setConditions(new NetworkConditions(Duration.ofMillis(30), 0, 0, 0, Duration.ZERO));
+        proposeEntries(30_000, MICROSECONDS.toNanos(50));
+        assertThat(measureRoundMillis()).isBetween(6.0, 13.0);
+
+        cluster.simulation.network().setConditions(NetworkConditions.HEALTHY);
+        proposeEntries(30_000, MICROSECONDS.toNanos(50));
+        assertThat(measureRoundMillis()).isBetween(2.9, 3.1);
+    }
+
+    @Test
     void lightlyLoadedNodeDoesNotWait() {
         LongSummaryStatistics latencies = proposeEntries(1000, MICROSECONDS.toNanos(500));
 
         assertThat(latencies.getAverage()).isBetween(1.0, (double) MILLISECONDS.toNanos(2));
+    }
+
+    /** Returns the mean time between the batches of entries from node 0 to node 1, over 500 ms of load. */
+    private double measureRoundMillis() {
+        AtomicInteger batchCount = new AtomicInteger();
+        cluster.simulation.network().setInterceptor((sender, destination, message) -> {
+            if (sender.nodeId() == 0
+                    && destination.nodeId() == 1
+                    && message.getClass().getSimpleName().equals("EntryBatch")) {
+                batchCount.incrementAndGet();
+            }
+            return message;
+        });
+        proposeEntries(10_000, MICROSECONDS.toNanos(50));
+        return 500.0 / batchCount.get();
     }
 
     /** Proposes to the groups in turn, and returns the commit latencies in nanoseconds. */

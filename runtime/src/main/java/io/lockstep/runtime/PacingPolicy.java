@@ -27,6 +27,11 @@ public record PacingPolicy(long minRoundIntervalNanos, long cutIntervalNanos) {
     private static final double MIN_PACED_UTILIZATION = 0.5;
     private static final double SATURATED_UTILIZATION = 0.75;
 
+    /** Further rounds in flight only add packets to a network whose queues may be what delays the commits. */
+    private static final int MAX_ROUNDS_PER_COMMIT = 4;
+
+    public static final long MAX_PACED_COMMIT_NANOS = MILLISECONDS.toNanos(48);
+
     /** So few nodes exchange few messages per cut, and make one in every round. */
     private static final int MINIMAL_CLUSTER_NODE_COUNT = 3;
 
@@ -76,6 +81,13 @@ public record PacingPolicy(long minRoundIntervalNanos, long cutIntervalNanos) {
                 computeFraction((double) entriesPerSecond, HIGH_ENTRIES_PER_SECOND, SATURATED_ENTRIES_PER_SECOND),
                 computeFraction(utilization, MIN_PACED_UTILIZATION, SATURATED_UTILIZATION));
         return Math.max(minRoundIntervalNanos, Math.round(load * LOADED_ROUND_INTERVAL_NANOS));
+    }
+
+    /** Lengthens {@code intervalNanos} while a commit takes {@code commitNanos}, unless rounds are not paced at all. */
+    public static long stretchRoundInterval(long intervalNanos, long commitNanos) {
+        return intervalNanos == 0
+                ? 0
+                : Math.max(intervalNanos, Math.min(commitNanos, MAX_PACED_COMMIT_NANOS) / MAX_ROUNDS_PER_COMMIT);
     }
 
     /** Returns the interval after a cut that added {@code entryCount} entries. */

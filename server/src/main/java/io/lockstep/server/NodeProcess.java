@@ -5,7 +5,6 @@ import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.Role;
-import io.lockstep.protocol.cluster.ShardLane;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.EventLoop;
@@ -44,8 +43,6 @@ public final class NodeProcess {
     private static final Duration MAX_CLIENT_DEFERRAL = Duration.ofSeconds(60);
     /** With this many loops, the log and the view writer each get one that serves no clients. */
     private static final int MIN_LOOPS_FOR_DEDICATED_LANES = 6;
-
-    private static final long MIN_BYTES_PER_SHARD_LANE = 128 << 20;
 
     private NodeProcess() {}
 
@@ -148,8 +145,8 @@ public final class NodeProcess {
     private static int chooseShardLaneCount(ProcessConfig config) {
         long memoryBytes =
                 config.node().hasRole(Role.SHARD) ? config.node().memory().getBudget(Role.SHARD) : 0;
-        return (int) Math.max(
-                1, Math.min(config.loopCount() / ShardLane.LANE_STRIDE, memoryBytes / MIN_BYTES_PER_SHARD_LANE));
+        return ShardLanes.chooseLaneCount(
+                config.loopCount(), memoryBytes, config.node().initialNodeCount());
     }
 
     private static List<Integer> selectClientLanes(ProcessConfig config) {

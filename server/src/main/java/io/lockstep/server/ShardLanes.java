@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The logs of a node, one per {@link ShardLane}, and the shard role on each. */
 final class ShardLanes {
+    private static final long MIN_BYTES_PER_LANE = 128 << 20;
+    private static final int MAX_SMALL_CLUSTER_NODE_COUNT = 6;
+
     private final NodeRuntime runtime;
     private final int laneCount;
     private final List<ReplicationHost> replicationHosts = new ArrayList<>();
@@ -36,6 +39,15 @@ final class ShardLanes {
             Address address = Service.REPLICATION.addressOn(runtime.nodeId(), new ShardLane(index, laneCount).lane());
             replicationHosts.add(RaftHost.open(runtime, address, options.divideAmong(laneCount), this::getPeerLane));
         }
+    }
+
+    /**
+     * Returns the count for a new data directory. Each lane repeats the messages of a round to its peers, to the projectors and to
+     * the controller, which in a large cluster costs more than its entries. See journal/design/packet-budget.md.
+     */
+    static int chooseLaneCount(int loopCount, long memoryBytes, int initialNodeCount) {
+        int loopsPerLane = ShardLane.LANE_STRIDE * (initialNodeCount > MAX_SMALL_CLUSTER_NODE_COUNT ? 2 : 1);
+        return (int) Math.max(1, Math.min(loopCount / loopsPerLane, memoryBytes / MIN_BYTES_PER_LANE));
     }
 
     List<ReplicationHost> replicationHosts() {

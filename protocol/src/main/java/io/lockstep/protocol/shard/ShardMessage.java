@@ -2,10 +2,12 @@ package io.lockstep.protocol.shard;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.BulkMessage;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.SharedLinkMessage;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.plan.ScanFragment;
 import java.util.List;
@@ -192,5 +194,10 @@ public sealed interface ShardMessage extends Message {
      * What one loop iteration wrote to the {@link StreamRangeWriter} of one subscriber. Each payload is an array of its
      * own, so that a buffered entry retains no memory beyond what its subscription counts.
      */
-    record StreamRanges(byte[] headers, List<byte[]> payloads) implements ShardMessage, BulkMessage {}
+    record StreamRanges(byte[] headers, List<byte[]> payloads) implements ShardMessage, BulkMessage, SharedLinkMessage {
+        @Override
+        public int getLinkLane() {
+            return Service.PROJECTOR.lane();
+        }
+    }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.PacingPolicy;
 import io.lockstep.runtime.WriteStage;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the first proposal of some rounds through {@link WriteStage#ROUND} and {@link WriteStage#COMMIT}. */
 final class ProposalSampler {
+    private static final int SMOOTHING_SAMPLE_COUNT = 8;
+
     private final EventLoop loop;
     private final Timer roundTimer;
     private final Timer commitTimer;
@@ -20,6 +23,7 @@ final class ProposalSampler {
     private long sampledIndex;
     private long stageStartNanos;
     private boolean isSent;
+    private long meanCommitNanos;
 
     ProposalSampler(EventLoop loop, MeterRegistry registry) {
         this.loop = loop;
@@ -49,8 +53,17 @@ final class ProposalSampler {
         if (sampledGroup == null || !sampledGroup.isLeader()) {
             sampledGroup = null;
         } else if (sampledGroup.commitIndex() >= sampledIndex) {
-            commitTimer.record(nowNanos - stageStartNanos, NANOSECONDS);
+            long commitNanos = nowNanos - stageStartNanos;
+            commitTimer.record(commitNanos, NANOSECONDS);
+            // The bound keeps one long stall from dominating the mean.
+            meanCommitNanos += (Math.min(commitNanos, PacingPolicy.MAX_PACED_COMMIT_NANOS) - meanCommitNanos)
+                    / SMOOTHING_SAMPLE_COUNT;
             sampledGroup = null;
         }
+    }
+
+    /** Returns the recent mean of {@link WriteStage#COMMIT}. */
+    long getMeanCommitNanos() {
+        return meanCommitNanos;
     }
 }

@@ -374,7 +374,9 @@ public final class RaftHost implements ReplicationHost {
                 .allMatch(groupId -> groups.get(groupId).isCaughtUp() || joiningGroupIds.contains(groupId));
         outbox.tick();
         load.recordTick(wal.appendedEntryCount(), loop.cpuNanos());
-        scheduler.setInterval(pacingPolicy.computeRoundIntervalNanos(load.entriesPerSecond(), load.utilization()));
+        scheduler.setInterval(PacingPolicy.stretchRoundInterval(
+                pacingPolicy.computeRoundIntervalNanos(load.entriesPerSecond(), load.utilization()),
+                sampler.getMeanCommitNanos()));
         schedulePass();
         loop.schedule(RaftTiming.TICK_NANOS, this::tick);
     }

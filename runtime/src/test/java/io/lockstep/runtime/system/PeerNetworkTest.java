@@ -8,6 +8,7 @@ import io.lockstep.runtime.BulkMessage;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.PeerHealth;
+import io.lockstep.runtime.SharedLinkMessage;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.runtime.system.peer.ClusterSecret;
@@ -44,6 +45,13 @@ class PeerNetworkTest {
     record Payload(byte[] bytes) implements Message {}
 
     record BulkPayload(byte[] bytes) implements BulkMessage {}
+
+    record SharedPayload(int lane) implements SharedLinkMessage {
+        @Override
+        public int getLinkLane() {
+            return 1;
+        }
+    }
 
     @TempDir
     Path directory;
@@ -146,6 +154,32 @@ class PeerNetworkTest {
                 process.loop(0).execute(() -> endpoint.send(ECHO, new Payload(new byte[1])));
                 assertThat(receivers.poll(60, SECONDS)).isSameAs(caller);
             }
+        }
+    }
+
+    @Test
+    void messagesOfASharedLinkReachTheirLanesInOneFrame() throws Exception {
+        InetSocketAddress serverAddress = findFreeAddress();
+        try (SystemRuntime server = startNode(1, serverAddress, SECRET, false);
+                SystemRuntime caller = startNode(0, findFreeAddress(), SECRET, false)) {
+            BlockingQueue<Boolean> ranOnOwnLoop = new LinkedBlockingQueue<>();
+            List<Address> destinations = List.of(new Address(1, 0, 1), new Address(1, 1, 1));
+            destinations.forEach(address -> server.network()
+                    .bind(
+                            address,
+                            (_, message) -> ranOnOwnLoop.add(Thread.currentThread()
+                                    .getName()
+                                    .equals("loop-" + ((SharedPayload) message).lane()))));
+            caller.network().setPeerAddress(1, "127.0.0.1:" + serverAddress.getPort());
+            Endpoint sender = caller.network().bindEphemeral(0, (_, _) -> {});
+
+            caller.loop(0)
+                    .execute(() ->
+                            destinations.forEach(address -> sender.send(address, new SharedPayload(address.lane()))));
+
+            assertThat(List.of(ranOnOwnLoop.take(), ranOnOwnLoop.take())).containsOnly(true);
+            assertThat(caller.metrics().counter("lockstep.peer.sent.frames").count())
+                    .isEqualTo(1);
         }
     }
 

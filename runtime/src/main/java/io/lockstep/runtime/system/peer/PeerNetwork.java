@@ -5,6 +5,7 @@ import io.lockstep.runtime.AbstractNetwork;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.PeerAdmission.Introduction;
+import io.lockstep.runtime.SharedLinkMessage;
 import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.runtime.system.transport.Sockets;
 import io.lockstep.runtime.system.transport.SystemEventLoop;
@@ -145,7 +146,7 @@ public final class PeerNetwork extends AbstractNetwork {
     /** Offers {@code accepted}, which has carried its first message, to the link for the replies to that message. */
     void offerChannel(Channel accepted, String dialerAddress, Address sender, Address destination) {
         if (loop(destination.lane()).isCurrentThread()) {
-            getLink(/* localAddress= */ destination, /* remoteAddress= */ sender)
+            getLink(/* localAddress= */ destination, sender.nodeId(), sender.lane())
                     .offerChannel(accepted, dialerAddress);
         }
     }
@@ -212,17 +213,18 @@ public final class PeerNetwork extends AbstractNetwork {
 
     @Override
     protected void sendToPeer(Address sender, Address destination, Message message) {
-        getLink(sender, destination).send(sender, destination, message);
+        int linkLane = message instanceof SharedLinkMessage shared ? shared.getLinkLane() : destination.lane();
+        getLink(sender, destination.nodeId(), linkLane).send(sender, destination, message);
     }
 
     /** Lanes that share a loop here share a link. A peer with another loop count hands messages over itself. */
-    private PeerLink getLink(Address localAddress, Address remoteAddress) {
-        int lane = remoteAddress.lane() % loops.size();
-        long key = (long) remoteAddress.nodeId() * loops.size() + lane;
+    private PeerLink getLink(Address localAddress, int peerId, int peerLane) {
+        int lane = peerLane % loops.size();
+        long key = (long) peerId * loops.size() + lane;
         Long2ObjectMap<PeerLink> ownLinks = links.get(localAddress.lane() % loops.size());
         PeerLink link = ownLinks.get(key);
         if (link == null) {
-            link = new PeerLink(this, loop(localAddress.lane()), remoteAddress.nodeId(), lane);
+            link = new PeerLink(this, loop(localAddress.lane()), peerId, lane);
             ownLinks.put(key, link);
         }
         return link;
