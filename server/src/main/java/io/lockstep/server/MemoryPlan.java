@@ -21,6 +21,7 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
 
     /** G1's pauses exceed the latency limits, but ZGC stalls in a small, full heap; see journal/design/tail-latency.md. */
     private static final long MIN_ZGC_PROCESS_BYTES = 6L << 30;
+    private static final long INITIAL_ZGC_HEAP_MEBIBYTES = 64;
     /** What survives one young collection is mostly a cache entry, which further ones would only copy again. */
     private static final String TENURING_OPTION = "-XX:MaxTenuringThreshold=1";
 
@@ -225,10 +226,12 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
         long heapMebibytes = shares().heapBytes() >> 20;
         List<String> options = new ArrayList<>(
                 usesZgc()
-                        ? List.of("-XX:+UseZGC", TENURING_OPTION)
+                        ? List.of("-XX:+UseZGC", "-XX:-ZUncommit", TENURING_OPTION)
                         : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", TRIM_OPTION));
+        // ZGC allocates its initial heap before the program starts, at up to 2 s per GiB. HeapPages allocates the rest.
+        long initialMebibytes = usesZgc() ? Math.min(heapMebibytes, INITIAL_ZGC_HEAP_MEBIBYTES) : heapMebibytes;
         Collections.addAll(
-                options, "-Xms" + heapMebibytes + "m", "-Xmx" + heapMebibytes + "m", "-XX:+ExitOnOutOfMemoryError");
+                options, "-Xms" + initialMebibytes + "m", "-Xmx" + heapMebibytes + "m", "-XX:+ExitOnOutOfMemoryError");
         return options;
     }
 
