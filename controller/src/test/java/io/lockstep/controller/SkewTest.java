@@ -1,5 +1,11 @@
 package io.lockstep.controller;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.HashMap;
+
+import java.util.Map;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -92,6 +98,53 @@ class SkewTest {
                                 : node.capacityPercent() == 100);
             }
         }
+    }
+
+    @Test
+    void leadershipsLeaveANodeWhoseMessagesQueueButNotOneThatIsFarAway() {
+        ControllerCluster cluster = new ControllerCluster(11, 6);
+        Map<Integer, Long> delayMillisByNodeId = new HashMap<>(Map.of(4, 20L));
+        cluster.simulation.network().setInterceptor((sender, destination, message) -> {
+            long delayMillis = delayMillisByNodeId.getOrDefault(sender.nodeId(), 0L);
+            if (delayMillis == 0 || sender.nodeId() == destination.nodeId()) {
+                return message;
+            }
+            cluster.simulation.schedule(
+                    MILLISECONDS.toNanos(delayMillis),
+                    () -> cluster.simulation.network().deliver(sender, destination, message));
+            return null;
+        });
+        // Its next process has only known this distance.
+        cluster.crashNode(4);
+        cluster.startNode(4);
+        warmUp(cluster);
+        runWithWrites(cluster, Duration.ofSeconds(5));
+        assertThat(listSlowNodeIds(cluster)).isEmpty();
+
+        delayMillisByNodeId.put(1, 60L);
+        runWithWrites(cluster, Duration.ofMillis(2500));
+
+        assertThat(listSlowNodeIds(cluster)).containsExactly(1);
+        assertThat(cluster.countLedShards(1)).isZero();
+    }
+
+    @Test
+    void nodeThatRestartsUnderLoadStartsWithoutLeadershipsAndWaitsWhileItIsDelayed() {
+        ControllerCluster cluster = warmUp(new ControllerCluster(12, 3));
+        int nodeId = (cluster.getLeaderId() + 1) % 3;
+        cluster.crashNode(nodeId);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.startNode(nodeId);
+
+        for (int i = 0; i < 200; i++) {
+            cluster.simulation.node(nodeId).occupyLoopsFor(Duration.ofMillis(50));
+            runWithWrites(cluster, Duration.ofMillis(100));
+        }
+        assertThat(cluster.getMetadata().nodes().get(nodeId).isUp()).isTrue();
+        assertThat(cluster.countLedShards(nodeId)).isZero();
+
+        runWithWrites(cluster, Duration.ofSeconds(20));
+        assertThat(cluster.countLedShards(nodeId)).isEqualTo(4);
     }
 
     @Test
@@ -234,6 +287,16 @@ class SkewTest {
         cluster.simulation.runFor(Duration.ofSeconds(30));
 
         assertThat(getViewLayout(cluster)).isEqualTo(initial);
+    }
+
+    /** Commits 1,000 entries per second. */
+    private static void runWithWrites(ControllerCluster cluster, Duration duration) {
+        for (long millis = 0; millis < duration.toMillis(); millis += 10) {
+            for (int shardId = 0; shardId < 10; shardId++) {
+                cluster.write(shardId);
+            }
+            cluster.simulation.runFor(Duration.ofMillis(10));
+        }
     }
 
     private static ControllerCluster warmUp(ControllerCluster cluster) {

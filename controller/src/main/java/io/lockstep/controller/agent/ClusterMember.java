@@ -1,5 +1,9 @@
 package io.lockstep.controller.agent;
 
+import io.lockstep.controller.feed.NodeSpeed;
+
+import java.util.function.Supplier;
+
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.controller.feed.ClusterIdentity;
@@ -37,7 +41,7 @@ public final class ClusterMember {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterMember.class);
     private static final int JOIN_ATTEMPTS_PER_WARNING = 50;
 
-    private record Session(MutableClusterView view, ClusterFeed feed, NodeReporter reporter) {}
+    private record Session(MutableClusterView view, ClusterFeed feed, NodeReporter reporter, LinkDelayProbe links) {}
 
     private final NodeRuntime runtime;
     private final List<ReplicationHost> replicationHosts;
@@ -232,13 +236,15 @@ public final class ClusterMember {
         });
     }
 
-    private static void dispatch(Session session, Address sender, Message message, Consumer<Message> responder) {
+    private void dispatch(Session session, Address sender, Message message, Consumer<Message> responder) {
         switch (message) {
             case FeedMessage.Update update -> session.feed().onUpdate(sender, update);
             case FeedMessage.Heartbeat heartbeat -> session.feed().onHeartbeat(sender.nodeId(), heartbeat);
             case FeedMessage.LeaseRequest request -> session.feed().lease().answerRequest(sender, request);
             case FeedMessage.LeaseGrant grant -> session.feed().lease().onGrant(sender, grant);
             case FeedMessage.FetchUpdate request -> session.feed().onFetchUpdate(sender.nodeId(), request);
+            case FeedMessage.Ping ping -> endpoint.send(sender, new FeedMessage.Pong(ping.incarnation(), ping.sentNanos()));
+            case FeedMessage.Pong pong -> session.links().onPong(pong);
             case FeedMessage.ConfirmCommits _ -> {
                 long clusterId = session.view().metadata().clusterId();
                 session.reporter()
@@ -261,17 +267,20 @@ public final class ClusterMember {
         Gauge.builder("lockstep.view.lag.seconds", reporter::computeViewLagSeconds)
                 .register(runtime.metrics());
 
+        LinkDelayProbe links = new LinkDelayProbe(endpoint, view);
+        Gauge.builder("lockstep.link.delay.seconds", () -> links.getDelayNanos() / 1e9).register(runtime.metrics());
         SpeedProbe speed = new SpeedProbe(runtime, endpoint.loop());
+        Supplier<NodeSpeed> speeds = () -> new NodeSpeed(speed.getStallPercent(), speed.getLoopDelayNanos(), links.getDelayNanos());
         Gauge.builder("lockstep.loop.delay.seconds", () -> speed.getLoopDelayNanos() / 1e9)
                 .register(runtime.metrics());
         ClusterFeed feed = new ClusterFeed(
                 endpoint,
                 runtime,
                 view,
-                () -> reporter.createCompleteStatus(incarnation, speed),
-                buildingIds -> reporter.createBuildStatus(incarnation, speed, buildingIds));
+                () -> reporter.createCompleteStatus(incarnation, speeds.get()),
+                buildingIds -> reporter.createBuildStatus(incarnation, speeds.get(), buildingIds));
         feed.onUpdate(sender, update);
-        session = new Session(view, feed, reporter);
+        session = new Session(view, feed, reporter, links);
         saveIdentity();
         view.addMetadataListener(endpoint.loop(), this::saveIdentity);
         LOG.info(

@@ -1,5 +1,7 @@
 package io.lockstep.controller.agent;
 
+import io.lockstep.controller.feed.NodeSpeed;
+
 import io.lockstep.controller.feed.FeedMessage.Commit;
 import io.lockstep.controller.feed.NodeStatus;
 import io.lockstep.protocol.cluster.Cut;
@@ -118,7 +120,7 @@ final class NodeReporter implements StatusReporter {
         return caughtUpConditions.stream().allMatch(BooleanSupplier::getAsBoolean);
     }
 
-    NodeStatus createCompleteStatus(long incarnation, SpeedProbe speed) {
+    NodeStatus createCompleteStatus(long incarnation, NodeSpeed speed) {
         catchUp.update(
                 loop.nowNanos(),
                 view.isConnected(),
@@ -134,7 +136,7 @@ final class NodeReporter implements StatusReporter {
     }
 
     /** Returns a status with only what a schema change waits for. */
-    NodeStatus createBuildStatus(long incarnation, SpeedProbe speed, Set<Long> buildingIds) {
+    NodeStatus createBuildStatus(long incarnation, NodeSpeed speed, Set<Long> buildingIds) {
         return createStatus(
                 incarnation,
                 speed,
@@ -147,7 +149,7 @@ final class NodeReporter implements StatusReporter {
     }
 
     private NodeStatus createStatus(
-            long incarnation, SpeedProbe speed, boolean isComplete, Supplier<List<ReplicaProgress>> replicas) {
+            long incarnation, NodeSpeed speed, boolean isComplete, Supplier<List<ReplicaProgress>> replicas) {
         long cutNumber = view.latestCut().number();
         if (cutNumber != reportedCutNumber) {
             reportedCutNumber = cutNumber;
@@ -161,12 +163,11 @@ final class NodeReporter implements StatusReporter {
                 cutNumber,
                 isComplete,
                 replicas.get(),
-                speed.getLoopDelayNanos(),
+                speed,
                 replicationHosts.stream().anyMatch(ReplicationHost::isDiskImpaired),
                 unstoredCutCounter.getAsLong(),
                 view.isLeaseReleased(),
-                (loop.nowNanos() - cutReportNanos) / 1_000_000,
-                speed.getStallPercent());
+                (loop.nowNanos() - cutReportNanos) / 1_000_000);
     }
 
     /** Returns the age of the oldest cut that a local replica of an active view has not applied. Thread-safe. */

@@ -1,5 +1,7 @@
 package io.lockstep.controller.agent;
 
+import io.lockstep.protocol.cluster.WriteRate;
+
 import io.lockstep.protocol.cluster.Cut;
 
 /**
@@ -10,18 +12,13 @@ final class TransferPacer {
     private static final int MAX_TRANSFERS_PER_PASS = 8;
     private static final int PASSES_PER_BUSY_TRANSFER = 10;
 
-    /** With a pass for each heartbeat, this is 500 writes per second in the whole cluster. */
-    private static final int BUSY_ENTRIES_PER_PASS = 100;
-
-    private long previousEntryCount;
+    private final WriteRate writeRate = new WriteRate();
     private int passCount;
 
     /** Returns how many transfers the pass that starts now may make. A node that is not responsive never pauses. */
     int startPass(Cut latestCut, boolean isResponsive) {
-        long entryCount = latestCut.countEntries();
-        boolean isBusy = entryCount - previousEntryCount >= BUSY_ENTRIES_PER_PASS;
-        previousEntryCount = entryCount;
-        if (!isBusy || !isResponsive) {
+        writeRate.recordCut(latestCut, ClusterFeed.HEARTBEAT_INTERVAL_NANOS);
+        if (!writeRate.isHigh() || !isResponsive) {
             return MAX_TRANSFERS_PER_PASS;
         }
         return ++passCount % PASSES_PER_BUSY_TRANSFER == 0 ? 1 : 0;

@@ -70,6 +70,11 @@ public sealed interface FeedMessage extends Message {
     /** Asks for a {@link LeaseGrant}. {@code sentNanos} is a time of the process {@code incarnation}. */
     record LeaseRequest(long incarnation, long sentNanos) implements FeedMessage {}
 
+    /** Measures a round trip. The {@link Pong} repeats its fields. */
+    record Ping(long incarnation, long sentNanos) implements FeedMessage {}
+
+    record Pong(long incarnation, long sentNanos) implements FeedMessage {}
+
     /**
      * Answers a {@link LeaseRequest}.
      *

@@ -10,12 +10,10 @@ import java.util.List;
  * @param sequence orders the statuses of one incarnation
  * @param cutNumber the latest cut that the node's feed has published
  * @param isComplete whether {@code replicas} has all replicas of the node, or only those of building dataflows
- * @param loopDelayNanos how long a task has recently waited for the node's event loops, on average
  * @param isDiskImpaired see {@link ReplicationHost#isDiskImpaired}
  * @param unstoredCutCount how many cuts up to {@code cutNumber} may have a catalog that this shard node is still storing
  * @param isLeaseReleased whether the process is shutting down, and will never hold or grant a lease again
  * @param cutAgeMillis the time since the first status with this {@code cutNumber}
- * @param stallPercent the share of the last second in which the process could not run
  */
 public record NodeStatus(
         int nodeId,
@@ -25,9 +23,8 @@ public record NodeStatus(
         long cutNumber,
         boolean isComplete,
         List<ReplicaProgress> replicas,
-        long loopDelayNanos,
+        NodeSpeed speed,
         boolean isDiskImpaired,
         long unstoredCutCount,
         boolean isLeaseReleased,
-        long cutAgeMillis,
-        int stallPercent) {}
+        long cutAgeMillis) {}

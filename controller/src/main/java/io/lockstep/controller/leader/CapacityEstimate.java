@@ -16,11 +16,15 @@ final class CapacityEstimate {
     /** The healthy time that each increase needs. It doubles whenever an increase has led to a relapse. */
     private static final long MIN_INCREASE_DELAY_NANOS = SECONDS.toNanos(8);
 
+    /** The same after another increase, until the first relapse. It suffices for an overload to show. */
+    private static final long FURTHER_INCREASE_DELAY_NANOS = SECONDS.toNanos(3);
+
     private static final long MAX_INCREASE_DELAY_NANOS = MINUTES.toNanos(4);
 
     /** After this healthy time at the full share, a new fault is no relapse. */
     private static final long RELAPSE_WINDOW_NANOS = MINUTES.toNanos(2);
 
+    /** From best to worst. */
     enum Condition {
         HEALTHY,
         /** Neither a decrease nor an increase would help. */
@@ -40,11 +44,22 @@ final class CapacityEstimate {
         this.percent = percent;
     }
 
+    /** Starts at zero. Each step then compiles code and fills caches for the next. */
+    static CapacityEstimate forColdProcess() {
+        CapacityEstimate estimate = new CapacityEstimate(0);
+        estimate.wasLastChangeAnIncrease = true;
+        return estimate;
+    }
+
     /** Takes the node's condition over the last {@code elapsedNanos} and its current limit, and returns its share in percent. */
     int update(Condition condition, int limitPercent, long elapsedNanos) {
         nanosSinceDecrease += elapsedNanos;
-        boolean mayIncrease = condition == Condition.HEALTHY && limitPercent >= Math.min(100, percent + STEP_PERCENT);
-        healthyNanos = mayIncrease ? healthyNanos + elapsedNanos : 0;
+        if (condition.compareTo(Condition.OVERLOADED) >= 0 || limitPercent < Math.min(100, percent + STEP_PERCENT)) {
+            healthyNanos = 0;
+        } else {
+            // On noisy machines, every node is briefly unclear.
+            healthyNanos = Math.max(0, healthyNanos + (condition == Condition.HEALTHY ? elapsedNanos : -elapsedNanos));
+        }
         // Rounding to the nearest step keeps a share whose limit varies slightly, since an increase needs the whole
         // step.
         int roundedLimitPercent = (limitPercent + STEP_PERCENT / 2) / STEP_PERCENT * STEP_PERCENT;
@@ -56,7 +71,7 @@ final class CapacityEstimate {
                     wasLastChangeAnIncrease && percent < 100
                             ? percent - STEP_PERCENT
                             : percent / 2 / STEP_PERCENT * STEP_PERCENT);
-        } else if (percent < 100 && healthyNanos >= increaseDelayNanos) {
+        } else if (percent < 100 && healthyNanos >= getIncreaseDelayNanos()) {
             percent += STEP_PERCENT;
             healthyNanos = 0;
             wasLastChangeAnIncrease = true;
@@ -65,6 +80,12 @@ final class CapacityEstimate {
             wasLastChangeAnIncrease = false;
         }
         return percent;
+    }
+
+    private long getIncreaseDelayNanos() {
+        return wasLastChangeAnIncrease && increaseDelayNanos == MIN_INCREASE_DELAY_NANOS
+                ? FURTHER_INCREASE_DELAY_NANOS
+                : increaseDelayNanos;
     }
 
     /** After a relapse the share is near the right one, so each further step waits for the effect of the last. */

@@ -1,5 +1,17 @@
 package io.lockstep.controller.leader;
 
+import io.lockstep.protocol.cluster.WriteRate;
+
+import io.lockstep.protocol.cluster.Cut;
+
+import java.util.Objects;
+
+import io.lockstep.controller.feed.NodeSpeed;
+
+import java.util.function.ToLongFunction;
+
+import com.google.common.collect.Comparators;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -22,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Maintains {@link ClusterNode#capacityPercent} by comparing each node's stalls with those of all nodes, and its event
- * loop delay and disk with those of the nodes with the same roles. So nothing changes when all are busy. See
+ * loop delay, link delay and disk with those of the nodes with the same roles. So nothing changes when all are busy. See
  * journal/design/health-model.md.
  */
 final class CapacityMonitor {
@@ -31,13 +43,16 @@ final class CapacityMonitor {
     /** Nodes without these roles have no comparable load: one controller leads, and clients choose the gateways. */
     private static final List<Role> COMPARED_ROLES = List.of(Role.SHARD, Role.PROJECTOR, Role.VIEW);
 
-    /** A new process is slow until its code is compiled, which needs the work that it would lose. */
+    /** A new process is slow until its code is compiled, which needs work. So an overload stops its increases, but takes nothing away. */
     private static final long WARM_UP_NANOS = SECONDS.toNanos(60);
 
-    private static final long MIN_SLOW_DELAY_NANOS = MILLISECONDS.toNanos(3);
+    /** A delay makes a node overloaded above both {@code minSlowNanos} and {@code slowFactor} times that of the reference node. */
+    private record DelayRule(ToLongFunction<NodeSpeed> getDelay, long minSlowNanos, int slowFactor) {}
 
-    /** The slowest healthy machines reach 3 to 5, and moving their work cost more than it gained. */
-    private static final int SLOW_FACTOR = 6;
+    /** The slowest healthy machines reach 3 to 5 times the delay, and moving their work cost more than it gained. */
+    private static final DelayRule LOOP_RULE = new DelayRule(NodeSpeed::loopDelayNanos, MILLISECONDS.toNanos(3), 6);
+
+    private static final DelayRule LINK_RULE = new DelayRule(NodeSpeed::linkDelayNanos, MILLISECONDS.toNanos(15), 4);
 
     /** A node that has lost work should be about as fast as those that took it. */
     private static final int HEALTHY_FACTOR = 2;
@@ -50,8 +65,10 @@ final class CapacityMonitor {
 
     private final Map<Integer, CapacityEstimate> estimatesByNodeId = new HashMap<>();
     private final Map<Integer, Long> remainingWarmUpNanosByNodeId = new HashMap<>();
+    private final Map<Integer, Long> upIncarnationsByNodeId = new HashMap<>();
     private final MetadataEditor metadata;
     private final NodeTracker nodes;
+    private final WriteRate writeRate = new WriteRate();
 
     CapacityMonitor(MetadataEditor metadata, NodeTracker nodes) {
         this.metadata = metadata;
@@ -59,7 +76,9 @@ final class CapacityMonitor {
     }
 
     /** Returns whether the capacity of a node that is up has changed. */
-    boolean updateNodes(long elapsedNanos) {
+    boolean updateNodes(Cut latestCut, long elapsedNanos) {
+        writeRate.recordCut(latestCut, elapsedNanos);
+        upIncarnationsByNodeId.keySet().retainAll(metadata.current().nodes().keySet());
         estimatesByNodeId.keySet().retainAll(metadata.current().nodes().keySet());
         remainingWarmUpNanosByNodeId.replaceAll((_, nanos) -> nanos - elapsedNanos);
         remainingWarmUpNanosByNodeId.values().removeIf(nanos -> nanos <= 0);
@@ -72,6 +91,7 @@ final class CapacityMonitor {
                 metadata.putNode(node.withCapacityPercent(100));
             } else if (!node.descriptor().isSidecar()) {
                 upCount++;
+                startWarmUpIfCold(node);
                 if (nodes.findStatus(node.nodeId()) != null) {
                     measured.add(node);
                 }
@@ -82,7 +102,7 @@ final class CapacityMonitor {
             return false;
         }
         int[] stallPercents = measured.stream()
-                .mapToInt(node -> getStatus(node).stallPercent())
+                .mapToInt(node -> getStatus(node).speed().stallPercent())
                 .sorted()
                 .toArray();
         boolean hasChanged = false;
@@ -93,45 +113,53 @@ final class CapacityMonitor {
         return hasChanged;
     }
 
+    /** Without load, a cold process delays nobody, and would not become warm. */
+    private void startWarmUpIfCold(ClusterNode node) {
+        Long previousIncarnation = upIncarnationsByNodeId.put(node.nodeId(), node.incarnation());
+        if (!Objects.equals(previousIncarnation, node.incarnation())
+                && remainingWarmUpNanosByNodeId.containsKey(node.nodeId())
+                && writeRate.isHigh()) {
+            estimatesByNodeId.put(node.nodeId(), CapacityEstimate.forColdProcess());
+        }
+    }
+
     private static List<Role> listComparedRoles(ClusterNode node) {
         return COMPARED_ROLES.stream().filter(node::hasRole).toList();
     }
 
-    /** The reference is the node that two thirds are at least as healthy as, so those remain to take the work. */
     private boolean compareNodes(List<ClusterNode> peers, int medianStallPercent, long elapsedNanos) {
-        NodeStatus reference = peers.stream()
-                .map(this::getStatus)
-                .sorted(Comparator.comparing(NodeStatus::isDiskImpaired).thenComparingLong(NodeStatus::loopDelayNanos))
-                .toList()
-                .get((peers.size() - 1) * 2 / 3);
+        boolean areDisksImpaired = findReference(peers, status -> status.isDiskImpaired() ? 1 : 0) == 1;
+        NodeSpeed reference = new NodeSpeed(
+                medianStallPercent,
+                findReference(peers, status -> status.speed().loopDelayNanos()),
+                findReference(peers, status -> status.speed().linkDelayNanos()));
         boolean hasChanged = false;
         for (ClusterNode node : peers) {
             NodeStatus status = getStatus(node);
-            boolean hasBadDisk = status.isDiskImpaired() && !reference.isDiskImpaired();
+            int limitPercent = status.isDiskImpaired() && !areDisksImpaired
+                    ? 0
+                    : computeLimitPercent(status.speed().stallPercent(), medianStallPercent);
             int percent = estimatesByNodeId
                     .computeIfAbsent(node.nodeId(), _ -> new CapacityEstimate(node.capacityPercent()))
-                    .update(
-                            reference.isDiskImpaired()
-                                    ? Condition.UNCLEAR
-                                    : assessDelay(node, reference.loopDelayNanos()),
-                            hasBadDisk ? 0 : computeLimitPercent(status.stallPercent(), medianStallPercent),
-                            elapsedNanos);
+                    .update(areDisksImpaired ? Condition.UNCLEAR : assessDelays(node, reference), limitPercent, elapsedNanos);
             if (percent != node.capacityPercent()) {
                 LOG.info(
-                        "Node {} has {}% of its capacity: its disk is {}, it is stalled {}% of the time against {}%, and its"
-                                + " event loop delay is {} us against {} us",
+                        "Node {} has {}% of its capacity: its disk is {}, and it has {} against {}",
                         node.nodeId(),
                         percent,
                         status.isDiskImpaired() ? "impaired" : "healthy",
-                        status.stallPercent(),
-                        medianStallPercent,
-                        NANOSECONDS.toMicros(status.loopDelayNanos()),
-                        NANOSECONDS.toMicros(reference.loopDelayNanos()));
+                        status.speed(),
+                        reference);
                 metadata.putNode(node.withCapacityPercent(percent));
                 hasChanged = true;
             }
         }
         return hasChanged;
+    }
+
+    /** Returns the value that two thirds of {@code peers} do not exceed, so that those remain to take the work. */
+    private long findReference(List<ClusterNode> peers, ToLongFunction<NodeStatus> getValue) {
+        return peers.stream().map(this::getStatus).mapToLong(getValue).sorted().toArray()[(peers.size() - 1) * 2 / 3];
     }
 
     /** Returns the share of the movable work that fits in the time which a node has left, if the median node's just fits. */
@@ -143,14 +171,26 @@ final class CapacityMonitor {
         return (int) Math.max(0, 100 * (speed - FIXED_WORK_SHARE) / (1 - FIXED_WORK_SHARE));
     }
 
-    private Condition assessDelay(ClusterNode node, long referenceDelayNanos) {
-        long delayNanos = getStatus(node).loopDelayNanos();
-        if (delayNanos <= Math.max(MIN_SLOW_DELAY_NANOS / 2, HEALTHY_FACTOR * referenceDelayNanos)
-                || remainingWarmUpNanosByNodeId.containsKey(node.nodeId())
-                || listComparedRoles(node).isEmpty()) {
+    private Condition assessDelays(ClusterNode node, NodeSpeed reference) {
+        NodeSpeed speed = getStatus(node).speed();
+        if (listComparedRoles(node).isEmpty()) {
             return Condition.HEALTHY;
         }
-        long thresholdNanos = Math.max(MIN_SLOW_DELAY_NANOS, SLOW_FACTOR * referenceDelayNanos);
+        Condition condition =
+                Comparators.max(assessDelay(LOOP_RULE, speed, reference), assessDelay(LINK_RULE, speed, reference));
+        if (!remainingWarmUpNanosByNodeId.containsKey(node.nodeId())) {
+            return condition;
+        }
+        return condition.compareTo(Condition.OVERLOADED) < 0 ? Condition.HEALTHY : Condition.UNCLEAR;
+    }
+
+    private static Condition assessDelay(DelayRule rule, NodeSpeed speed, NodeSpeed reference) {
+        long delayNanos = rule.getDelay.applyAsLong(speed);
+        long referenceNanos = rule.getDelay.applyAsLong(reference);
+        if (delayNanos <= Math.max(rule.minSlowNanos / 2, HEALTHY_FACTOR * referenceNanos)) {
+            return Condition.HEALTHY;
+        }
+        long thresholdNanos = Math.max(rule.minSlowNanos, rule.slowFactor * referenceNanos);
         if (delayNanos > 2 * thresholdNanos) {
             return Condition.SEVERELY_OVERLOADED;
         }

@@ -265,7 +265,7 @@ public final class ControllerLeader {
         nodes.updateLiveness();
         leases.update();
         confirmations.update();
-        if (capacities.updateNodes(TICK_NANOS)) {
+        if (capacities.updateNodes(uncommitted.latestCut(), TICK_NANOS)) {
             groups.updatePlacement();
         }
         advanceCommands();

@@ -1,5 +1,9 @@
 package io.lockstep.runtime.system;
 
+import io.lockstep.runtime.os.StealTime;
+
+import java.util.function.Supplier;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.concurrent.locks.LockSupport;
@@ -7,7 +11,8 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Estimates the time in which this process could not run, because of a hypervisor, a CPU quota, a signal or a collector
  * pause. A thread without other work wakes up at fixed times, and counts those that it misses. Unlike the delay of an
- * event loop, the result hardly depends on the node's load. See journal/design/health-model.md.
+ * event loop, the result hardly depends on the node's load. A hypervisor may favor a CPU that has been idle, so the kernel's
+ * steal time counts where it is higher. See journal/design/health-model.md.
  */
 final class StallProbe {
     static final long INTERVAL_NANOS = MILLISECONDS.toNanos(5);
@@ -15,8 +20,19 @@ final class StallProbe {
     /** Exceeds the timer's slack and the time slice of an event loop. */
     private static final long TOLERANCE_NANOS = MILLISECONDS.toNanos(1);
 
+    private static final long STEAL_PERIOD_NANOS = MILLISECONDS.toNanos(100);
+
+    private final Supplier<StealTime> stealReader;
+    private StealTime steal;
     private long dueNanos;
+    private long periodStartNanos;
+    private long stalledNanosAtPeriodStart;
     private volatile long stalledNanos;
+
+    StallProbe(Supplier<StealTime> stealReader) {
+        this.stealReader = stealReader;
+        this.steal = stealReader.get();
+    }
 
     /** Thread-safe. */
     long getStalledNanos() {
@@ -25,6 +41,7 @@ final class StallProbe {
 
     void runUntilInterrupted() {
         dueNanos = System.nanoTime();
+        periodStartNanos = dueNanos;
         while (!Thread.currentThread().isInterrupted()) {
             LockSupport.parkNanos(recordWakeUp(System.nanoTime()));
         }
@@ -39,6 +56,18 @@ final class StallProbe {
             stalledNanos = previousNanos + missedCount * INTERVAL_NANOS;
             dueNanos += (lateNanos / INTERVAL_NANOS + 1) * INTERVAL_NANOS;
         }
+        if (nowNanos - periodStartNanos >= STEAL_PERIOD_NANOS) {
+            finishPeriod(nowNanos);
+        }
         return dueNanos - nowNanos;
+    }
+
+    private void finishPeriod(long nowNanos) {
+        StealTime previous = steal;
+        steal = stealReader.get();
+        long stolenNanos = Math.round(steal.computeShareSince(previous) * (nowNanos - periodStartNanos));
+        stalledNanosAtPeriodStart = Math.max(stalledNanos, stalledNanosAtPeriodStart + stolenNanos);
+        stalledNanos = stalledNanosAtPeriodStart;
+        periodStartNanos = nowNanos;
     }
 }

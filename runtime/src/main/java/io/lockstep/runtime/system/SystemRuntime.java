@@ -1,5 +1,7 @@
 package io.lockstep.runtime.system;
 
+import io.lockstep.runtime.os.StealTime;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -66,7 +68,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     private final ScheduledExecutorService watchdogExecutor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("watchdog").daemon().factory());
     private final LoopWatchdog watchdog;
-    private final StallProbe stallProbe = new StallProbe();
+    private final StallProbe stallProbe = new StallProbe(StealTime::readCurrent);
     private final Thread stallProbeThread =
             Thread.ofPlatform().name("stall-probe").daemon().unstarted(stallProbe::runUntilInterrupted);
     private final PeerNetwork network;

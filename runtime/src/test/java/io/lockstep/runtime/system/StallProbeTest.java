@@ -1,5 +1,9 @@
 package io.lockstep.runtime.system;
 
+import io.lockstep.runtime.os.StealTime;
+
+import java.util.concurrent.atomic.AtomicLong;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +16,7 @@ class StallProbeTest {
 
     @Test
     void earlyAndSlightlyLateWakeUpsAreNoStall() {
-        StallProbe probe = new StallProbe();
+        StallProbe probe = new StallProbe(() -> new StealTime(0, 0));
         long nowNanos = 0;
         for (int i = 0; i < 1000; i++) {
             nowNanos += probe.recordWakeUp(nowNanos) + (i % 2 == 0 ? -1000 : 900_000);
@@ -27,10 +31,24 @@ class StallProbeTest {
         assertThat(measureHalfSpeedShare(MILLISECONDS.toNanos(5))).isBetween(0.37, 0.5);
     }
 
+    @Test
+    void stealTimeCountsAlthoughNoWakeUpIsLate() {
+        AtomicLong readCount = new AtomicLong();
+        StallProbe probe = new StallProbe(() -> {
+            long count = readCount.incrementAndGet();
+            return StealTime.parseLine("cpu  %d 0 7 %d 0 0 0 %d 5 0".formatted(30 * count, 10 * count, 60 * count));
+        });
+        for (long nowNanos = 0; nowNanos <= DURATION_NANOS; ) {
+            nowNanos += probe.recordWakeUp(nowNanos);
+        }
+
+        assertThat(probe.getStalledNanos()).isEqualTo(DURATION_NANOS * 6 / 10);
+    }
+
     /** Running and stalled periods alternate, and both have exponentially distributed lengths. */
     private static double measureHalfSpeedShare(long meanNanos) {
         SplittableRandom random = new SplittableRandom(1);
-        StallProbe probe = new StallProbe();
+        StallProbe probe = new StallProbe(() -> new StealTime(0, 0));
         long stallStartNanos = 0;
         long stallEndNanos = 0;
         for (long nowNanos = 0; nowNanos < DURATION_NANOS; ) {

@@ -1,0 +1,102 @@
+package io.lockstep.controller.agent;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lockstep.controller.feed.FeedMessage;
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.runtime.Endpoint;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Measures how long this node's messages queue outside its process, as in a saturated network interface. It pings a few peers
+ * at once and takes the first response, so that a slow peer does not count. See journal/design/health-model.md.
+ */
+final class LinkDelayProbe {
+    private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+    private static final int PEER_COUNT = 3;
+
+    /** Lets the shortest round trip rise by 6 ms per minute, since a route may have become longer for good. */
+    private static final long DRIFT_NANOS_PER_SAMPLE = 10_000;
+
+    private final Endpoint endpoint;
+    private final ClusterView view;
+
+    /** The latest round trips, less the shortest one, which only shows the distance. */
+    private final long[] delaysNanos = new long[9];
+
+    private volatile long medianDelayNanos;
+    private int sampleIndex;
+    private List<Integer> peerIds = List.of();
+    private long metadataVersion = -1;
+    private long cutNumber;
+    private long answeredPingNanos;
+    private long minRoundTripNanos;
+
+    LinkDelayProbe(Endpoint endpoint, ClusterView view) {
+        this.endpoint = endpoint;
+        this.view = view;
+        this.answeredPingNanos = endpoint.loop().nowNanos();
+        endpoint.loop().schedule(INTERVAL_NANOS, this::sendPings);
+    }
+
+    /** Returns the median, so that one pause does not count. Thread-safe. */
+    long getDelayNanos() {
+        return medianDelayNanos;
+    }
+
+    void onPong(FeedMessage.Pong pong) {
+        if (pong.sentNanos() - answeredPingNanos > 0 && pong.incarnation() == view.incarnation()) {
+            answeredPingNanos = pong.sentNanos();
+            long roundTripNanos = endpoint.loop().nowNanos() - pong.sentNanos();
+            minRoundTripNanos = Math.min(minRoundTripNanos + DRIFT_NANOS_PER_SAMPLE, roundTripNanos);
+            addSample(roundTripNanos - minRoundTripNanos);
+        }
+    }
+
+    private void addSample(long delayNanos) {
+        sampleIndex = (sampleIndex + 1) % delaysNanos.length;
+        delaysNanos[sampleIndex] = delayNanos;
+        medianDelayNanos = Arrays.stream(delaysNanos).sorted().toArray()[delaysNanos.length / 2];
+    }
+
+    /** A cluster without writes makes no cuts, and needs no probe. */
+    private void sendPings() {
+        endpoint.loop().schedule(INTERVAL_NANOS, this::sendPings);
+        if (cutNumber == view.latestCut().number()) {
+            addSample(0);
+            return;
+        }
+        cutNumber = view.latestCut().number();
+        updatePeers(view.metadata());
+        var ping = new FeedMessage.Ping(view.incarnation(), endpoint.loop().nowNanos());
+        peerIds.forEach(nodeId -> endpoint.send(Service.CLUSTER_FEED.addressOn(nodeId), ping));
+    }
+
+    /** Spreads the peers over the ids, because machines with adjacent ids tend to be slow together. A sidecar has none. */
+    private void updatePeers(ClusterMetadata metadata) {
+        if (metadataVersion == metadata.version()) {
+            return;
+        }
+        metadataVersion = metadata.version();
+        List<Integer> nodeIds = metadata.nodes().values().stream()
+                .filter(node -> !node.descriptor().isSidecar())
+                .map(ClusterNode::nodeId)
+                .toList();
+        int ownId = endpoint.address().nodeId();
+        int ownIndex = nodeIds.indexOf(ownId);
+        List<Integer> chosenIds = IntStream.rangeClosed(1, ownIndex < 0 ? 0 : PEER_COUNT)
+                .mapToObj(step -> nodeIds.get((ownIndex + step * nodeIds.size() / (PEER_COUNT + 1)) % nodeIds.size()))
+                .filter(nodeId -> nodeId != ownId && metadata.isLive(nodeId))
+                .distinct()
+                .toList();
+        if (!chosenIds.equals(peerIds)) {
+            peerIds = chosenIds;
+            minRoundTripNanos = Long.MAX_VALUE / 2;
+        }
+    }
+}
