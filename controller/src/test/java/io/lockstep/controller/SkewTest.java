@@ -149,7 +149,7 @@ class SkewTest {
 
     @Test
     void stalledLeaderOfDedicatedControllersHandsOver() {
-        ControllerCluster cluster = startDedicatedNodes();
+        ControllerCluster cluster = warmUp(startDedicatedNodes());
         int stalledId = cluster.getLeaderId();
 
         runAtHalfSpeed(cluster, Duration.ofSeconds(2), nodeId -> nodeId == stalledId);

@@ -1,5 +1,7 @@
 package io.lockstep.controller.agent;
 
+import io.lockstep.protocol.cluster.WriteRate;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.controller.feed.FeedMessage;
@@ -25,6 +27,7 @@ final class LinkDelayProbe {
 
     private final Endpoint endpoint;
     private final ClusterView view;
+    private final WriteRate writeRate = new WriteRate();
 
     /** The latest round trips, less the shortest one, which only shows the distance. */
     private final long[] delaysNanos = new long[9];
@@ -33,7 +36,6 @@ final class LinkDelayProbe {
     private int sampleIndex;
     private List<Integer> peerIds = List.of();
     private long metadataVersion = -1;
-    private long cutNumber;
     private long answeredPingNanos;
     private long minRoundTripNanos;
 
@@ -64,14 +66,14 @@ final class LinkDelayProbe {
         medianDelayNanos = Arrays.stream(delaysNanos).sorted().toArray()[delaysNanos.length / 2];
     }
 
-    /** A cluster without writes makes no cuts, and needs no probe. */
+    /** With few writes, no link is saturated, and the pings would be most of the messages. */
     private void sendPings() {
         endpoint.loop().schedule(INTERVAL_NANOS, this::sendPings);
-        if (cutNumber == view.latestCut().number()) {
+        writeRate.recordCut(view.latestCut(), INTERVAL_NANOS);
+        if (!writeRate.isHigh()) {
             addSample(0);
             return;
         }
-        cutNumber = view.latestCut().number();
         updatePeers(view.metadata());
         var ping = new FeedMessage.Ping(view.incarnation(), endpoint.loop().nowNanos());
         peerIds.forEach(nodeId -> endpoint.send(Service.CLUSTER_FEED.addressOn(nodeId), ping));

@@ -138,7 +138,7 @@ final class CapacityMonitor {
             NodeStatus status = getStatus(node);
             int limitPercent = status.isDiskImpaired() && !areDisksImpaired
                     ? 0
-                    : computeLimitPercent(status.speed().stallPercent(), medianStallPercent);
+                    : computeLimitPercent(node, medianStallPercent);
             int percent = estimatesByNodeId
                     .computeIfAbsent(node.nodeId(), _ -> new CapacityEstimate(node.capacityPercent()))
                     .update(areDisksImpaired ? Condition.UNCLEAR : assessDelays(node, reference), limitPercent, elapsedNanos);
@@ -163,8 +163,11 @@ final class CapacityMonitor {
     }
 
     /** Returns the share of the movable work that fits in the time which a node has left, if the median node's just fits. */
-    private static int computeLimitPercent(int stallPercent, int medianStallPercent) {
-        if (stallPercent < medianStallPercent + Math.max(MIN_EXCESS_STALL_PERCENT, medianStallPercent / 2)) {
+    private int computeLimitPercent(ClusterNode node, int medianStallPercent) {
+        int stallPercent = getStatus(node).speed().stallPercent();
+        // A new process has more collector pauses, which few clients notice.
+        boolean isExcused = remainingWarmUpNanosByNodeId.containsKey(node.nodeId()) && !writeRate.isHigh();
+        if (isExcused || stallPercent < medianStallPercent + Math.max(MIN_EXCESS_STALL_PERCENT, medianStallPercent / 2)) {
             return 100;
         }
         double speed = (100.0 - stallPercent) / (100 - medianStallPercent);
