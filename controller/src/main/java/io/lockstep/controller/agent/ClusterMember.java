@@ -244,7 +244,7 @@ public final class ClusterMember {
             case FeedMessage.LeaseGrant grant -> session.feed().lease().onGrant(sender, grant);
             case FeedMessage.FetchUpdate request -> session.feed().onFetchUpdate(sender.nodeId(), request);
             case FeedMessage.Ping ping -> endpoint.send(sender, new FeedMessage.Pong(ping.incarnation(), ping.sentNanos()));
-            case FeedMessage.Pong pong -> session.links().onPong(pong);
+            case FeedMessage.Pong pong -> session.links().onPong(sender.nodeId(), pong);
             case FeedMessage.ConfirmCommits _ -> {
                 long clusterId = session.view().metadata().clusterId();
                 session.reporter()

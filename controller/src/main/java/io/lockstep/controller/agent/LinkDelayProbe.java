@@ -22,6 +22,9 @@ final class LinkDelayProbe {
     private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
     private static final int PEER_COUNT = 3;
 
+    /** While the delay is below this, it suffices to ping the fastest peer in every second interval. */
+    private static final long MAX_HARMLESS_DELAY_NANOS = MILLISECONDS.toNanos(5);
+
     /** Lets the shortest round trip rise by 6 ms per minute, since a route may have become longer for good. */
     private static final long DRIFT_NANOS_PER_SAMPLE = 10_000;
 
@@ -36,6 +39,8 @@ final class LinkDelayProbe {
     private int sampleIndex;
     private List<Integer> peerIds = List.of();
     private long metadataVersion = -1;
+    private int fastestPeerId = -1;
+    private int intervalCount;
     private long answeredPingNanos;
     private long minRoundTripNanos;
 
@@ -51,9 +56,10 @@ final class LinkDelayProbe {
         return medianDelayNanos;
     }
 
-    void onPong(FeedMessage.Pong pong) {
+    void onPong(int nodeId, FeedMessage.Pong pong) {
         if (pong.sentNanos() - answeredPingNanos > 0 && pong.incarnation() == view.incarnation()) {
             answeredPingNanos = pong.sentNanos();
+            fastestPeerId = nodeId;
             long roundTripNanos = endpoint.loop().nowNanos() - pong.sentNanos();
             minRoundTripNanos = Math.min(minRoundTripNanos + DRIFT_NANOS_PER_SAMPLE, roundTripNanos);
             addSample(roundTripNanos - minRoundTripNanos);
@@ -76,7 +82,12 @@ final class LinkDelayProbe {
         }
         updatePeers(view.metadata());
         var ping = new FeedMessage.Ping(view.incarnation(), endpoint.loop().nowNanos());
-        peerIds.forEach(nodeId -> endpoint.send(Service.CLUSTER_FEED.addressOn(nodeId), ping));
+        if (delaysNanos[sampleIndex] > MAX_HARMLESS_DELAY_NANOS) {
+            peerIds.forEach(nodeId -> endpoint.send(Service.CLUSTER_FEED.addressOn(nodeId), ping));
+        } else if (++intervalCount % 2 == 0 && !peerIds.isEmpty()) {
+            int nodeId = peerIds.contains(fastestPeerId) ? fastestPeerId : peerIds.getFirst();
+            endpoint.send(Service.CLUSTER_FEED.addressOn(nodeId), ping);
+        }
     }
 
     /** Spreads the peers over the ids, because machines with adjacent ids tend to be slow together. A sidecar has none. */
