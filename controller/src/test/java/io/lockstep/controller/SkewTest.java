@@ -1,11 +1,6 @@
 package io.lockstep.controller;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import java.util.HashMap;
-
-import java.util.Map;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -22,8 +17,10 @@ import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.plan.Plans;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;

@@ -172,12 +172,14 @@ final class Topology {
         leaderIds = fetchedIds;
     }
 
-    private static Map<Integer, HostAndPort> fetchAddresses(Statement statement) throws SQLException {
+    private Map<Integer, HostAndPort> fetchAddresses(Statement statement) throws SQLException {
         Map<Integer, HostAndPort> addresses = new HashMap<>();
         try (ResultSet nodes = statement.executeQuery(
-                "SELECT node_id, sql_host, sql_port FROM lockstep.nodes WHERE state IN ('up', 'unknown') AND sql_port > 0")) {
+                "SELECT node_id, sql_host, sql_port, slow FROM lockstep.nodes WHERE state IN ('up', 'unknown') AND sql_port > 0")) {
             while (nodes.next()) {
-                addresses.put(nodes.getInt(1), HostAndPort.fromParts(nodes.getString(2), nodes.getInt(3)));
+                HostAndPort address = HostAndPort.fromParts(nodes.getString(2), nodes.getInt(3));
+                addresses.put(nodes.getInt(1), address);
+                getLatency(address).setSlow(nodes.getBoolean(4));
             }
         }
         return addresses;

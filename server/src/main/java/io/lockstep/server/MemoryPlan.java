@@ -21,6 +21,7 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
 
     /** G1's pauses exceed the latency limits, but ZGC stalls in a small, full heap; see journal/design/tail-latency.md. */
     private static final long MIN_ZGC_PROCESS_BYTES = 6L << 30;
+
     private static final long INITIAL_ZGC_HEAP_MEBIBYTES = 64;
     /** What survives one young collection is mostly a cache entry, which further ones would only copy again. */
     private static final String TENURING_OPTION = "-XX:MaxTenuringThreshold=1";

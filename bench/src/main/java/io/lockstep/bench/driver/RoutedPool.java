@@ -124,8 +124,11 @@ final class RoutedPool implements RequestPool {
         retiredPools.addAll(unused.values());
         unused.clear();
         for (HostAndPort host : hosts) {
-            poolsByHost.computeIfAbsent(
-                    host, _ -> new HostPool(context, host, Math.ceilDiv(connectionCount, hosts.size()), depth));
+            poolsByHost
+                    .computeIfAbsent(
+                            host, _ -> new HostPool(context, host, Math.ceilDiv(connectionCount, hosts.size()), depth))
+                    .latency
+                    .setSlow(routes.slowHosts().contains(host));
         }
         List<Partition> replaced = partitions;
         partitions = placement.stream().map(this::createPartition).toList();

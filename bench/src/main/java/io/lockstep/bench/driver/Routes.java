@@ -28,14 +28,16 @@ import java.util.Set;
  * @param shardHosts the leader of each shard
  * @param hotKeyHosts all view replicas, as one partition
  * @param upHosts the nodes that are up, or may be
+ * @param slowHosts the nodes that the cluster reports as slow
  */
 record Routes(
         List<List<HostAndPort>> viewHosts,
         List<List<HostAndPort>> shardHosts,
         List<List<HostAndPort>> hotKeyHosts,
-        Set<HostAndPort> upHosts) {
+        Set<HostAndPort> upHosts,
+        Set<HostAndPort> slowHosts) {
     private static final String NODE_QUERY =
-            "SELECT node_id, sql_address, state IN ('up', 'unknown') FROM lockstep.nodes";
+            "SELECT node_id, sql_address, state IN ('up', 'unknown'), slow FROM lockstep.nodes";
     private static final String SHARD_QUERY = "SELECT leader_node_id FROM lockstep.shards ORDER BY shard_id";
     private static final String PAGE_QUERY = "SELECT * FROM product_page WHERE product_id = ?";
 
@@ -44,11 +46,15 @@ record Routes(
                 PreparedStatement page = connection.prepareStatement(PAGE_QUERY)) {
             Map<String, HostAndPort> hostsByNodeId = new HashMap<>();
             Set<HostAndPort> upHosts = new HashSet<>();
+            Set<HostAndPort> slowHosts = new HashSet<>();
             for (ResultSet rows = statement.executeQuery(NODE_QUERY); rows.next(); ) {
                 HostAndPort host = HostAndPort.fromString(rows.getString(2));
                 hostsByNodeId.put(rows.getString(1), host);
                 if (rows.getBoolean(3)) {
                     upHosts.add(host);
+                }
+                if (rows.getBoolean(4)) {
+                    slowHosts.add(host);
                 }
             }
             List<String> leaderIds = new ArrayList<>();
@@ -65,7 +71,8 @@ record Routes(
                     viewHosts,
                     resolveHosts(leaderIds, hostsByNodeId),
                     List.of(ImmutableSet.copyOf(Iterables.concat(viewHosts)).asList()),
-                    upHosts);
+                    upHosts,
+                    slowHosts);
         }
     }
 

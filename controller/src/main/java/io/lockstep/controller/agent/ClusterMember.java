@@ -1,14 +1,11 @@
 package io.lockstep.controller.agent;
 
-import io.lockstep.controller.feed.NodeSpeed;
-
-import java.util.function.Supplier;
-
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.controller.feed.ClusterIdentity;
 import io.lockstep.controller.feed.CommitList;
 import io.lockstep.controller.feed.FeedMessage;
+import io.lockstep.controller.feed.NodeSpeed;
 import io.lockstep.controller.feed.NodeStatus;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
@@ -32,6 +29,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -243,7 +241,8 @@ public final class ClusterMember {
             case FeedMessage.LeaseRequest request -> session.feed().lease().answerRequest(sender, request);
             case FeedMessage.LeaseGrant grant -> session.feed().lease().onGrant(sender, grant);
             case FeedMessage.FetchUpdate request -> session.feed().onFetchUpdate(sender.nodeId(), request);
-            case FeedMessage.Ping ping -> endpoint.send(sender, new FeedMessage.Pong(ping.incarnation(), ping.sentNanos()));
+            case FeedMessage.Ping ping ->
+                endpoint.send(sender, new FeedMessage.Pong(ping.incarnation(), ping.sentNanos()));
             case FeedMessage.Pong pong -> session.links().onPong(sender.nodeId(), pong);
             case FeedMessage.ConfirmCommits _ -> {
                 long clusterId = session.view().metadata().clusterId();
@@ -268,9 +267,11 @@ public final class ClusterMember {
                 .register(runtime.metrics());
 
         LinkDelayProbe links = new LinkDelayProbe(endpoint, view);
-        Gauge.builder("lockstep.link.delay.seconds", () -> links.getDelayNanos() / 1e9).register(runtime.metrics());
+        Gauge.builder("lockstep.link.delay.seconds", () -> links.getDelayNanos() / 1e9)
+                .register(runtime.metrics());
         SpeedProbe speed = new SpeedProbe(runtime, endpoint.loop());
-        Supplier<NodeSpeed> speeds = () -> new NodeSpeed(speed.getStallPercent(), speed.getLoopDelayNanos(), links.getDelayNanos());
+        Supplier<NodeSpeed> speeds =
+                () -> new NodeSpeed(speed.getStallPercent(), speed.getLoopDelayNanos(), links.getDelayNanos());
         Gauge.builder("lockstep.loop.delay.seconds", () -> speed.getLoopDelayNanos() / 1e9)
                 .register(runtime.metrics());
         ClusterFeed feed = new ClusterFeed(

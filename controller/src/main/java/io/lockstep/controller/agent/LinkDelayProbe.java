@@ -1,7 +1,5 @@
 package io.lockstep.controller.agent;
 
-import io.lockstep.protocol.cluster.WriteRate;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.controller.feed.FeedMessage;
@@ -9,6 +7,7 @@ import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.WriteRate;
 import io.lockstep.runtime.Endpoint;
 import java.util.Arrays;
 import java.util.List;

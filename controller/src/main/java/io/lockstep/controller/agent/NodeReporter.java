@@ -1,8 +1,7 @@
 package io.lockstep.controller.agent;
 
-import io.lockstep.controller.feed.NodeSpeed;
-
 import io.lockstep.controller.feed.FeedMessage.Commit;
+import io.lockstep.controller.feed.NodeSpeed;
 import io.lockstep.controller.feed.NodeStatus;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;

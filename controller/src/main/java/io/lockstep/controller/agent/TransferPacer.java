@@ -1,8 +1,7 @@
 package io.lockstep.controller.agent;
 
-import io.lockstep.protocol.cluster.WriteRate;
-
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.WriteRate;
 
 /**
  * Limits the leadership transfers that a node starts. Each pauses a shard's writes for a round trip, and a node that has

@@ -1,34 +1,26 @@
 package io.lockstep.controller.leader;
 
-import io.lockstep.protocol.cluster.WriteRate;
-
-import io.lockstep.protocol.cluster.Cut;
-
-import java.util.Objects;
-
-import io.lockstep.controller.feed.NodeSpeed;
-
-import java.util.function.ToLongFunction;
-
-import com.google.common.collect.Comparators;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Multimaps;
+import io.lockstep.controller.feed.NodeSpeed;
 import io.lockstep.controller.feed.NodeStatus;
 import io.lockstep.controller.leader.CapacityEstimate.Condition;
 import io.lockstep.controller.leader.state.MetadataEditor;
 import io.lockstep.controller.leader.state.NodeTracker;
 import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.cluster.WriteRate;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -136,12 +128,14 @@ final class CapacityMonitor {
         boolean hasChanged = false;
         for (ClusterNode node : peers) {
             NodeStatus status = getStatus(node);
-            int limitPercent = status.isDiskImpaired() && !areDisksImpaired
-                    ? 0
-                    : computeLimitPercent(node, medianStallPercent);
+            int limitPercent =
+                    status.isDiskImpaired() && !areDisksImpaired ? 0 : computeLimitPercent(node, medianStallPercent);
             int percent = estimatesByNodeId
                     .computeIfAbsent(node.nodeId(), _ -> new CapacityEstimate(node.capacityPercent()))
-                    .update(areDisksImpaired ? Condition.UNCLEAR : assessDelays(node, reference), limitPercent, elapsedNanos);
+                    .update(
+                            areDisksImpaired ? Condition.UNCLEAR : assessDelays(node, reference),
+                            limitPercent,
+                            elapsedNanos);
             if (percent != node.capacityPercent()) {
                 LOG.info(
                         "Node {} has {}% of its capacity: its disk is {}, and it has {} against {}",
@@ -167,7 +161,8 @@ final class CapacityMonitor {
         int stallPercent = getStatus(node).speed().stallPercent();
         // A new process has more collector pauses, which few clients notice.
         boolean isExcused = remainingWarmUpNanosByNodeId.containsKey(node.nodeId()) && !writeRate.isHigh();
-        if (isExcused || stallPercent < medianStallPercent + Math.max(MIN_EXCESS_STALL_PERCENT, medianStallPercent / 2)) {
+        if (isExcused
+                || stallPercent < medianStallPercent + Math.max(MIN_EXCESS_STALL_PERCENT, medianStallPercent / 2)) {
             return 100;
         }
         double speed = (100.0 - stallPercent) / (100 - medianStallPercent);

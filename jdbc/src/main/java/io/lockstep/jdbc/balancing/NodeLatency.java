@@ -17,6 +17,10 @@ public final class NodeLatency {
     private static final int TOLERANCE_FACTOR = 2;
     private static final long TOLERANCE_NANOS = MILLISECONDS.toNanos(2);
 
+    /** A node that the cluster reports as slow gets reads only once the others need about half of this time. */
+    private static final long SLOW_NODE_NANOS = MILLISECONDS.toNanos(100);
+
+    private boolean isSlow;
     private double averageNanos;
     private long progressNanos;
     private int inFlightCount;
@@ -33,7 +37,7 @@ public final class NodeLatency {
 
     public synchronized void recordStart(long nowNanos) {
         if (inFlightCount == 0) {
-            averageNanos = estimateNanos(nowNanos);
+            averageNanos = getMeasuredNanos(nowNanos);
             progressNanos = nowNanos;
         }
         inFlightCount++;
@@ -45,8 +49,17 @@ public final class NodeLatency {
         averageNanos += (nowNanos - startNanos - averageNanos) / SMOOTHING_SAMPLE_COUNT;
     }
 
-    /** A node with reads in flight is at least as slow as the time since its last response, which exposes a pause. */
+    /** Takes the column {@code slow} of {@code lockstep.nodes}. */
+    public synchronized void setSlow(boolean value) {
+        isSlow = value;
+    }
+
     public synchronized double estimateNanos(long nowNanos) {
+        return Math.max(getMeasuredNanos(nowNanos), isSlow ? SLOW_NODE_NANOS : 0.0);
+    }
+
+    /** A node with reads in flight is at least as slow as the time since its last response, which exposes a pause. */
+    private double getMeasuredNanos(long nowNanos) {
         long elapsedNanos = Math.max(0, nowNanos - progressNanos);
         return inFlightCount > 0
                 ? Math.max(averageNanos, (double) elapsedNanos)

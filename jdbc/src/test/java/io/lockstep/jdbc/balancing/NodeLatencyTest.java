@@ -31,6 +31,16 @@ class NodeLatencyTest {
         assertThat(countPreferredReads(10_000, MILLISECOND)).isZero();
     }
 
+    @Test
+    void nodeThatTheClusterReportsAsSlowIsUsedOnlyWhenTheOtherIsOverloaded() {
+        preferred.setSlow(true);
+        assertThat(countPreferredReads(10_000, MILLISECOND)).isZero();
+
+        alternative.recordStart(nowNanos);
+        nowNanos += 60 * MILLISECOND;
+        assertThat(countPreferredReads(1, MILLISECOND)).isOne();
+    }
+
     private int countPreferredReads(int readCount, long preferredLatencyNanos) {
         int preferredCount = 0;
         for (int i = 0; i < readCount; i++) {

@@ -33,7 +33,8 @@ final class HugePages {
         }
         long address = (reserved + PAGE_BYTES - 1) & -PAGE_BYTES;
         for (long offset = 0; offset + PAGE_BYTES <= sizeBytes; offset += PAGE_BYTES) {
-            if (CLibrary.callFunction("mmap", address, PAGE_BYTES, PROT_READ_WRITE, MAP_SHARED | MAP_FIXED, descriptor, offset)
+            if (CLibrary.callFunction(
+                            "mmap", address, PAGE_BYTES, PROT_READ_WRITE, MAP_SHARED | MAP_FIXED, descriptor, offset)
                     == MAP_FAILED) {
                 break;
             }

@@ -35,7 +35,8 @@ public record StealTime(long stolenTicks, long totalTicks) {
         return ticks.size() < STATE_COUNT
                 ? NONE
                 : new StealTime(
-                        ticks.getLast(), ticks.stream().mapToLong(Long::longValue).sum());
+                        ticks.getLast(),
+                        ticks.stream().mapToLong(Long::longValue).sum());
     }
 
     /** Returns the stolen share of the time since {@code earlier}. */

@@ -1,12 +1,10 @@
 package io.lockstep.runtime.system;
 
-import io.lockstep.runtime.os.StealTime;
-
-import java.util.function.Supplier;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lockstep.runtime.os.StealTime;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * Estimates the time in which this process could not run, because of a hypervisor, a CPU quota, a signal or a collector

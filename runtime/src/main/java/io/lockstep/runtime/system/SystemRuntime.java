@@ -1,7 +1,5 @@
 package io.lockstep.runtime.system;
 
-import io.lockstep.runtime.os.StealTime;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -17,6 +15,7 @@ import io.lockstep.runtime.Network;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.runtime.memory.MemoryPool;
+import io.lockstep.runtime.os.StealTime;
 import io.lockstep.runtime.system.peer.PeerNetwork;
 import io.lockstep.runtime.system.peer.PeerSettings;
 import io.lockstep.runtime.system.transport.ClientChannel;

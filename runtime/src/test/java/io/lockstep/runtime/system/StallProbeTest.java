@@ -1,14 +1,12 @@
 package io.lockstep.runtime.system;
 
-import io.lockstep.runtime.os.StealTime;
-
-import java.util.concurrent.atomic.AtomicLong;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.runtime.os.StealTime;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class StallProbeTest {
