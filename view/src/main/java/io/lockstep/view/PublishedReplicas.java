@@ -3,14 +3,19 @@ package io.lockstep.view;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.view.read.ReadableReplicas;
 import io.lockstep.view.replica.MemoryBudget;
 import io.lockstep.view.table.IndexTables;
+import io.lockstep.view.table.IndexTables.Availability;
 import io.lockstep.view.table.LoadedBlock;
 import io.lockstep.view.table.PartitionKey;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -29,6 +34,8 @@ final class PublishedReplicas implements ReadableReplicas {
     private volatile Map<PartitionKey, IndexTables> tablesByKey = Map.of();
     private volatile long commonCut;
     private volatile long stableCut;
+    private volatile List<LaggingReplica> laggingReplicas = List.of();
+    private volatile long heldBackCut = Long.MAX_VALUE;
 
     PublishedReplicas(MemoryPool offeredMemory, BiConsumer<IndexTables, Exception> onCorruption) {
         this.offeredMemory = offeredMemory;
@@ -43,6 +50,26 @@ final class PublishedReplicas implements ReadableReplicas {
     @Override
     public long getPreferredCut(boolean spansNodes) {
         return spansNodes ? stableCut : commonCut;
+    }
+
+    @Override
+    public List<LaggingReplica> listLaggingReplicas() {
+        return laggingReplicas;
+    }
+
+    /** A lost update only lets the cut expire, after which reads use a newer one. */
+    @Override
+    public void recordHeldBackCut(long cut) {
+        if (cut < heldBackCut) {
+            heldBackCut = cut;
+        }
+    }
+
+    /** Returns the oldest argument of {@link #recordHeldBackCut} since the last call. */
+    long takeHeldBackCut() {
+        long cut = heldBackCut;
+        heldBackCut = Long.MAX_VALUE;
+        return cut;
     }
 
     @Override
@@ -71,7 +98,16 @@ final class PublishedReplicas implements ReadableReplicas {
         return Longs.toArray(pinnedCuts.elementSet());
     }
 
-    void setPreferredCuts(long newCommonCut, long newStableCut) {
+    void setPreferredCuts(long newCommonCut, long newStableCut, ClusterMetadata metadata) {
+        List<LaggingReplica> lagging = new ArrayList<>();
+        tablesByKey.forEach((key, tables) -> {
+            if (tables.getPublishedCut() < newCommonCut
+                    && isServing(tables, metadata.dataflows().get(key.dataflowId()))) {
+                lagging.add(new LaggingReplica(key.dataflowId(), tables));
+            }
+        });
+        // Readers must find a replica in this list before the common cut passes it.
+        laggingReplicas = lagging.isEmpty() ? List.of() : lagging;
         commonCut = newCommonCut;
         stableCut = newStableCut;
     }
@@ -86,6 +122,13 @@ final class PublishedReplicas implements ReadableReplicas {
             }
             offeredMemory.release(getHeapBytes(blocks));
         }
+    }
+
+    private static boolean isServing(IndexTables tables, @Nullable Dataflow dataflow) {
+        return dataflow != null
+                && dataflow.state() == Dataflow.State.ACTIVE
+                && (tables.getAvailability() == Availability.CURRENT
+                        || tables.getAvailability() == Availability.LAGGING);
     }
 
     private static long getHeapBytes(Collection<LoadedBlock> blocks) {

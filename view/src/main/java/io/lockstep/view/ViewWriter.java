@@ -160,6 +160,7 @@ final class ViewWriter {
     private void onTick() {
         history.onTick(cluster.latestCut().number(), loop.nowNanos());
         history.setLocalPins(published.listPinnedCuts());
+        history.setHeldBackCut(published.takeHeldBackCut());
         writers.forEach(ReplicaWriter::onTick);
         checkUnevictableLimit();
         prepareSpareSlab();
@@ -254,7 +255,7 @@ final class ViewWriter {
     }
 
     private void publishPreferredCuts(long commonCut, long stableCut) {
-        published.setPreferredCuts(commonCut, stableCut);
+        published.setPreferredCuts(commonCut, stableCut, cluster.metadata());
         applyTimer.advanceTo(commonCut);
     }
 

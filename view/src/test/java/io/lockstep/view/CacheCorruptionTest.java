@@ -3,6 +3,7 @@ package io.lockstep.view;
 import static io.lockstep.view.SimulatedViews.GATEWAY_NODE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.protocol.view.CutPreference;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
@@ -118,7 +119,7 @@ class CacheCorruptionTest {
     private byte[] readRows(ReadRequest request) {
         return views.call(0, (_, onResult) -> {
             var rows = new ByteWriter();
-            read.tryRead(request, false, true, rows);
+            read.tryRead(request, CutPreference.NONE, true, rows);
             onResult.accept(rows.toByteArray());
         });
     }

@@ -20,6 +20,7 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.view.CutPreference;
 import io.lockstep.protocol.view.EncodedShape;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.Page;
@@ -192,19 +193,19 @@ public final class SimulatedViews {
                 .loop(0)
                 .execute(() -> requireNonNull(clients.get(nodeId))
                         .prepare(EncodedShape.of(ViewModel.SHAPE))
-                        .read(request, SECONDS.toNanos(5))
+                        .read(request, CutPreference.NONE, SECONDS.toNanos(5))
                         .addCallback(createCallback(onResult)));
     }
 
     private Object readPage(int nodeId, ReadRequest request, ByteWriter rows) {
         return call(nodeId, (client, onResult) -> {
             PreparedRead read = client.prepare(EncodedShape.of(ViewModel.SHAPE));
-            Page localPage = read.tryRead(request, false, rows);
+            Page localPage = read.tryRead(request, CutPreference.NONE, rows);
             if (localPage != null) {
                 onResult.accept(localPage);
                 return;
             }
-            read.read(request, SECONDS.toNanos(5)).addCallback(createCallback(onResult));
+            read.read(request, CutPreference.NONE, SECONDS.toNanos(5)).addCallback(createCallback(onResult));
         });
     }
 

@@ -10,6 +10,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.view.CutPreference;
 import io.lockstep.protocol.view.EncodedShape;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
@@ -53,7 +54,7 @@ class ViewRoutingTest {
         boolean isAnswered = views.<Boolean>call(
                 0,
                 (client, onResult) -> onResult.accept(client.prepare(EncodedShape.of(ViewModel.SHAPE))
-                                .tryRead(requestPage(1), false, new ByteWriter())
+                                .tryRead(requestPage(1), CutPreference.NONE, new ByteWriter())
                         != null));
         assertThat(isAnswered).isTrue();
     }
@@ -109,8 +110,10 @@ class ViewRoutingTest {
                 ViewModel.DATAFLOW_ID, Expressions.TRUE, List.of(wideValue), new RowEncoding.StoredRows());
         Object outcome = views.call(0, (client, onResult) -> {
             PreparedRead read = client.prepare(EncodedShape.of(shape));
-            assertThat(read.tryRead(requestPage(1), false, new ByteWriter())).isNull();
-            read.read(requestPage(1), SECONDS.toNanos(5)).addCallback(SimulatedViews.createCallback(onResult));
+            assertThat(read.tryRead(requestPage(1), CutPreference.NONE, new ByteWriter()))
+                    .isNull();
+            read.read(requestPage(1), CutPreference.NONE, SECONDS.toNanos(5))
+                    .addCallback(SimulatedViews.createCallback(onResult));
         });
 
         assertThat(((Page) outcome).decodeRows()).hasSize(3);
@@ -153,11 +156,14 @@ class ViewRoutingTest {
         String sqlState = views.call(GATEWAY_NODE_ID, (client, onResult) -> {
             PreparedRead read = client.prepare(EncodedShape.of(ViewModel.SHAPE));
             for (int offset = 1; offset <= runningReadCount; offset++) {
-                read.read(new ReadRequest(0, new byte[0], null, false, offset, 1, 0, false), SECONDS.toNanos(5))
+                read.read(
+                                new ReadRequest(0, new byte[0], null, false, offset, 1, 0, false),
+                                CutPreference.NONE,
+                                SECONDS.toNanos(5))
                         .addCallback(SimulatedViews.createCallback(outcomes::add));
             }
             try {
-                read.tryRead(request, false, new ByteWriter());
+                read.tryRead(request, CutPreference.NONE, new ByteWriter());
                 onResult.accept("");
             } catch (SqlException refusal) {
                 onResult.accept(refusal.error().sqlState());
@@ -276,7 +282,7 @@ class ViewRoutingTest {
             List<Object> outcomes = new ArrayList<>();
             PreparedRead read = client.prepare(EncodedShape.of(ViewModel.SHAPE));
             IntStream.range(0, readCount)
-                    .forEach(i -> read.read(requests.apply(i), SECONDS.toNanos(5))
+                    .forEach(i -> read.read(requests.apply(i), CutPreference.NONE, SECONDS.toNanos(5))
                             .addCallback(SimulatedViews.createCallback(outcomes::add)));
             onResult.accept(outcomes);
         });

@@ -16,7 +16,7 @@ public final class CoarseClock {
         this.loop = loop;
     }
 
-    long getMicros() {
+    public long getMicros() {
         if (micros == EXPIRED) {
             micros = loop.wallClockMicros();
             var _ = loop.schedule(RESOLUTION_NANOS, () -> micros = EXPIRED);

@@ -5,6 +5,7 @@ import com.google.common.math.LongMath;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.token.Token;
 import io.lockstep.pgwire.SessionMemory;
+import io.lockstep.protocol.view.CutPreference;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
@@ -53,7 +54,7 @@ final class IndexRowSource implements RowSource {
     private final ArrayDeque<Cursor> cursors = new ArrayDeque<>();
     private final PageRequestSlot request = new PageRequestSlot();
     private final long rowLimitPerRange;
-    private final boolean spansNodes;
+    private final CutPreference preference;
 
     /** A small result is held until every range has answered, so that the query can restart if its cut has expired. */
     private final ByteWriter rowBuffer = new ByteWriter(INITIAL_PAGE_BYTES);
@@ -75,7 +76,10 @@ final class IndexRowSource implements RowSource {
         this.access = access;
         this.cut = cut;
         this.read = access.prepareStoredRowRead(session.lane().views());
-        this.spansNodes = access.isForwardedFrom(session.lane().runtime().nodeId());
+        this.preference = session.recentIndexes()
+                .recordRead(
+                        access.dataflow().id(),
+                        access.isForwardedFrom(session.lane().runtime().nodeId()));
         this.portableContext = access.captureContext(context);
         this.rowLimitPerRange = !access.isFilterPushed() || access.path().needsSort()
                 ? ReadRequest.NO_LIMIT
@@ -201,7 +205,7 @@ final class IndexRowSource implements RowSource {
             }
             int offset = rowBuffer.size();
             Page page = startedRead == null
-                    ? read.tryRead(createRequest(), spansNodes, rowBuffer)
+                    ? read.tryRead(createRequest(), preference, rowBuffer)
                     : startedRead.resultNow();
             if (page != null && !tryAdmitPage(rowBuffer.size() - offset)) {
                 byte[] earlierRows = Arrays.copyOf(rowBuffer.array(), offset);
@@ -221,7 +225,8 @@ final class IndexRowSource implements RowSource {
 
         void startRead() {
             if (startedRead == null && !isAwaitingMemory) {
-                startedRead = read.read(createRequest(), session.settings().waitTimeoutNanos());
+                startedRead = read.read(
+                        createRequest(), preference, session.settings().waitTimeoutNanos());
                 startedRead.addCallback((page, failure) -> {
                     try {
                         if (failure == null && !tryAdmitPage(page.rows().length)) {

@@ -11,6 +11,7 @@ import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.pgwire.PackedParameters;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.view.CutPreference;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
@@ -110,8 +111,7 @@ public final class PageRead {
         return session.cancellation()
                 .awaitCompletion(earlyPage)
                 .thenCompose(_ -> earlyPage.hasSucceeded()
-                        ? new Pager(session, read, catalogVersion, /* spansNodes= */ true, null)
-                                .run(earlyPage.resultNow())
+                        ? new Pager(session, read, catalogVersion, CutPreference.NONE, null).run(earlyPage.resultNow())
                         : readRange(session, index, read, parameters, null));
     }
 
@@ -150,9 +150,9 @@ public final class PageRead {
         // The end of the output serves as scratch space, since the rows are not due yet.
         ByteWriter output = session.output();
         int offset = output.size();
-        Page page = read.tryRead(request, /* spansNodes= */ false, output);
+        Page page = read.tryRead(request, CutPreference.NONE, output);
         return page == null
-                ? read.read(request, session.settings().waitTimeoutNanos())
+                ? read.read(request, CutPreference.NONE, session.settings().waitTimeoutNanos())
                 : LoopFuture.completedFuture(extractRows(page, output, offset));
     }
 
@@ -192,19 +192,20 @@ public final class PageRead {
         if (request == null) {
             return complete(session, 0);
         }
-        boolean spansNodes = isForwarded && spansNodes(session, index, request);
+        CutPreference preference = session.recentIndexes()
+                .recordRead(index.dataflow().id(), isForwarded && spansNodes(session, index, request));
         boolean isCovered = request.isExactCut()
                 || (!session.token().hasPositions() && session.token().isSchemaCurrent(catalogVersion));
         if (!isCovered) {
-            return new Pager(session, read, catalogVersion, spansNodes, request).run(null);
+            return new Pager(session, read, catalogVersion, preference, request).run(null);
         }
         ByteWriter output = session.output();
         int offset = output.size();
-        Page page = read.tryRead(request, spansNodes, output);
+        Page page = read.tryRead(request, preference, output);
         if (page != null && page.next() == null) {
             return completeWithPage(session, page);
         }
-        return new Pager(session, read, catalogVersion, spansNodes, request)
+        return new Pager(session, read, catalogVersion, preference, request)
                 .run(page == null ? null : extractRows(page, output, offset));
     }
 

@@ -8,6 +8,7 @@ import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionToken;
 import io.lockstep.pgwire.SessionMemory;
+import io.lockstep.protocol.view.CutPreference;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
@@ -34,7 +35,7 @@ final class Pager {
     private final Session session;
     private final PreparedRead read;
     private final long catalogVersion;
-    private final boolean spansNodes;
+    private final CutPreference preference;
     private @Nullable ReadRequest nextRequest;
     private @Nullable Cancellable pin;
     private long rowCount;
@@ -43,11 +44,16 @@ final class Pager {
     private boolean hasWrittenRows;
     private long pageStartNanos;
 
-    Pager(Session session, PreparedRead read, long catalogVersion, boolean spansNodes, @Nullable ReadRequest request) {
+    Pager(
+            Session session,
+            PreparedRead read,
+            long catalogVersion,
+            CutPreference preference,
+            @Nullable ReadRequest request) {
         this.catalogVersion = catalogVersion;
         this.session = session;
         this.read = read;
-        this.spansNodes = spansNodes;
+        this.preference = preference;
         this.nextRequest = request;
     }
 
@@ -111,10 +117,10 @@ final class Pager {
         }
         ByteWriter output = session.output();
         int offset = output.size();
-        Page page = read.tryRead(request, spansNodes, output);
+        Page page = read.tryRead(request, preference, output);
         if (page == null) {
             return cancellation
-                    .awaitOperation(read.read(request, remainingNanos))
+                    .awaitOperation(read.read(request, preference, remainingNanos))
                     .thenAccept(this::addPage);
         }
         boolean isDue = hasWrittenRows || (page.next() == null && heldBytes == 0);

@@ -60,6 +60,7 @@ public final class Session {
     private final Cancellation cancellation = new Cancellation();
     private final SessionToken token;
     private final SessionFreshness freshness;
+    private final RecentIndexes recentIndexes;
     private final SessionParameters parameters;
     private final Transaction transaction;
     private final SchemaTransaction schema;
@@ -83,6 +84,7 @@ public final class Session {
         this.userId = findUserId(lane.cluster().metadata().catalog(), user);
         this.token = new SessionToken(this, lane);
         this.freshness = new SessionFreshness(this, lane);
+        this.recentIndexes = new RecentIndexes(lane.coarseClock());
         this.parameters = new SessionParameters(this);
         this.transaction = new Transaction(this);
         this.schema = new SchemaTransaction(this);
@@ -135,6 +137,10 @@ public final class Session {
 
     public SessionFreshness freshness() {
         return freshness;
+    }
+
+    public RecentIndexes recentIndexes() {
+        return recentIndexes;
     }
 
     public SessionParameters parameters() {

@@ -18,7 +18,7 @@ public interface LocalViews {
     interface LocalRead {
         /** See {@link PreparedRead#tryRead} and {@link ViewMessage.Read}. */
         @Nullable
-        Page tryRead(ReadRequest request, boolean spansNodes, boolean acceptsLag, ByteWriter output);
+        Page tryRead(ReadRequest request, CutPreference preference, boolean acceptsLag, ByteWriter output);
 
         /** See {@link PreparedRead#awaitLocalCut}. */
         default @Nullable LoopFuture<Boolean> awaitCut(ReadRequest request, boolean acceptsLag, long timeoutNanos) {

@@ -10,13 +10,12 @@ public interface PreparedRead {
     /**
      * Answers on this thread if that needs no waiting, disk or network, and appends the rows to {@code output}.
      *
-     * @param spansNodes whether the session also reads through other nodes, and so prefers an older cut that they have too
      * @return null, with {@code output} unchanged, if the caller must use {@link #read}
      * @throws SqlException if a row in the range has an expression error, or if forwarding is overloaded;
      *     {@code output} is unchanged
      */
     @Nullable
-    Page tryRead(ReadRequest request, boolean spansNodes, ByteWriter output);
+    Page tryRead(ReadRequest request, CutPreference preference, ByteWriter output);
 
     /**
      * Waits until the local replica may be able to answer {@code request}. The result is false if that has taken longer than
@@ -33,7 +32,7 @@ public interface PreparedRead {
      * waiting reads), 72000 (the exact cut has expired), the error of a row in the range, or a stale plan if the dataflow is
      * not readable at the cut.
      */
-    LoopFuture<Page> read(ReadRequest request, long timeoutNanos);
+    LoopFuture<Page> read(ReadRequest request, CutPreference preference, long timeoutNanos);
 
     /** Like {@link ViewClient#pinCut}, but involves only the replicas of the partition of {@code request}. */
     Cancellable pinCut(ReadRequest request);

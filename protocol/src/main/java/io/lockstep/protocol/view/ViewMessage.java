@@ -15,12 +15,18 @@ public sealed interface ViewMessage extends Message {
      * @param shape an encoded {@link ReadShape}, which the replica decodes only when it is not in its cache
      * @param acceptsLag whether a replica that is far behind the cluster may answer
      */
-    record Read(byte[] shape, ReadRequest request, long maxWaitNanos, boolean acceptsLag) implements ViewMessage {}
+    record Read(byte[] shape, ReadRequest request, CutPreference preference, long maxWaitNanos, boolean acceptsLag)
+            implements ViewMessage {}
 
-    /** {@code stableCut} is one that every healthy replica almost certainly has, or 0. */
-    record Rows(Page page, boolean hasWaitedForCut, long stableCut) implements ViewMessage {
+    /**
+     * The result of a {@link Read}.
+     *
+     * @param stableCut one that every healthy replica almost certainly has, or 0
+     * @param hasLaggingIndex whether the cuts of this node's results currently depend on {@link CutPreference#dataflowIds}
+     */
+    record Rows(Page page, boolean hasWaitedForCut, long stableCut, boolean hasLaggingIndex) implements ViewMessage {
         public Rows(Page page) {
-            this(page, false, 0);
+            this(page, false, 0, false);
         }
     }
 

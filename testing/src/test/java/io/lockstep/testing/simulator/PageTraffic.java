@@ -37,6 +37,7 @@ final class PageTraffic {
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
+    private List<String> viewNames = VIEW_NAMES;
 
     /** A distribution, in milliseconds. */
     static final class Latencies {
@@ -92,6 +93,11 @@ final class PageTraffic {
             }
             readItem(client, forgetsToken ? List.of(RESET_SESSION) : List.of(), drawItemId(), seenVersions, onDone);
         });
+    }
+
+    /** Makes all reads use only {@code name}. */
+    void restrictToView(String name) {
+        viewNames = List.of(name);
     }
 
     /** Starts a session that reads each page in a read-only transaction of its own, as Spring's do. */
@@ -175,7 +181,7 @@ final class PageTraffic {
     }
 
     private void queryVersion(SqlClient client, List<Statement> prefix, long itemId, Consumer<Long> onVersion) {
-        String sql = "SELECT version FROM " + simulation.drawElement(VIEW_NAMES) + " WHERE id = $1";
+        String sql = "SELECT version FROM " + simulation.drawElement(viewNames) + " WHERE id = $1";
         execute(client, prefix, new Statement(sql, itemId), onVersion);
     }
 

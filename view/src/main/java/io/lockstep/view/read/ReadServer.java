@@ -150,7 +150,7 @@ final class ReadServer {
         return pending.shape()
                 .resolve(
                         pending.read().request(),
-                        pending.isForwarded(),
+                        pending.read().preference().withSpansNodes(pending.isForwarded()),
                         pending.read().acceptsLag());
     }
 
@@ -169,7 +169,12 @@ final class ReadServer {
                 () -> pending.shape().tryRead(readable, pending.read().request(), output), output);
         if (response instanceof ViewMessage.Rows rows) {
             long stableCut = pending.isForwarded() ? service.replicas.getPreferredCut(/* spansNodes= */ true) : 0;
-            pending.responder().accept(new ViewMessage.Rows(rows.page(), pending.hasWaitedForCut(), stableCut));
+            pending.responder()
+                    .accept(new ViewMessage.Rows(
+                            rows.page(),
+                            pending.hasWaitedForCut(),
+                            stableCut,
+                            !service.replicas.listLaggingReplicas().isEmpty()));
         } else if (response != null) {
             pending.responder().accept(response);
         } else if (reader.getRequiredMemoryBytes() > 0 || reader.isTooCostly()) {

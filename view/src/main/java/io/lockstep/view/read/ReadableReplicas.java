@@ -5,10 +5,14 @@ import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.LoadedBlock;
 import io.lockstep.view.table.PartitionKey;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the read path needs from the node's view writer. Thread-safe. */
 public interface ReadableReplicas {
+    /** A replica of a readable index that is too far behind the others to count in {@link #getPreferredCut}. */
+    record LaggingReplica(long dataflowId, IndexTables tables) {}
+
     @Nullable
     IndexTables findTables(PartitionKey key);
 
@@ -17,6 +21,11 @@ public interface ReadableReplicas {
      * {@code spansNodes}, on any other.
      */
     long getPreferredCut(boolean spansNodes);
+
+    List<LaggingReplica> listLaggingReplicas();
+
+    /** Records that a read has preferred {@code cut} for a lagging replica, so that the others keep the cuts from it on for longer. */
+    void recordHeldBackCut(long cut);
 
     /** Keeps {@code cut} in the replicas that still have it, until the result is cancelled once. */
     Cancellable pinCut(long cut);

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.MergedCuts;
+import io.lockstep.protocol.view.CutPreference;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadRequest;
@@ -18,6 +19,7 @@ import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.IndexTables.Availability;
 import io.lockstep.view.table.PartitionKey;
 import io.lockstep.view.table.Retention;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Executes one {@link ReadShape} on one event loop: it finds the replica and chooses the cut. */
@@ -64,8 +66,9 @@ final class ShapeReader implements LocalViews.LocalRead {
     }
 
     @Override
-    public @Nullable Page tryRead(ReadRequest request, boolean spansNodes, boolean acceptsLag, ByteWriter output) {
-        return resolve(request, spansNodes, acceptsLag) instanceof ReadableCut readable
+    public @Nullable Page tryRead(
+            ReadRequest request, CutPreference preference, boolean acceptsLag, ByteWriter output) {
+        return resolve(request, preference, acceptsLag) instanceof ReadableCut readable
                 ? tryRead(readable, request, output)
                 : null;
     }
@@ -87,7 +90,7 @@ final class ShapeReader implements LocalViews.LocalRead {
 
     @Override
     public @Nullable LoopFuture<Boolean> awaitCut(ReadRequest request, boolean acceptsLag, long timeoutNanos) {
-        return resolve(request, /* spansNodes= */ false, acceptsLag) instanceof Behind behind
+        return resolve(request, CutPreference.NONE, acceptsLag) instanceof Behind behind
                 ? awaitCut(behind, acceptsLag, timeoutNanos)
                 : null;
     }
@@ -114,7 +117,7 @@ final class ShapeReader implements LocalViews.LocalRead {
                 && service.cluster.computeLagMicros(tables.getPublishedCut()) > MAX_AWAITED_LAG_MICROS;
     }
 
-    Resolution resolve(ReadRequest request, boolean spansNodes, boolean acceptsLag) {
+    Resolution resolve(ReadRequest request, CutPreference preference, boolean acceptsLag) {
         // The metadata is known to describe only the cuts up to one that was read before it.
         long knownCut = service.cluster.latestCut().number();
         refreshDataflow();
@@ -130,7 +133,7 @@ final class ShapeReader implements LocalViews.LocalRead {
         if (tables == null || availability == Availability.CATCHING_UP || availability == Availability.CLOSED) {
             return new Unreadable(Reason.UNAVAILABLE);
         }
-        Resolution resolution = chooseCut(dataflow, tables, request, spansNodes, knownCut);
+        Resolution resolution = chooseCut(dataflow, tables, request, preference, knownCut);
         if (!acceptsLag
                 && request.cut() > tables.getPublishedCut()
                 && service.cluster.computeLagMicros(tables.getPublishedCut()) > MAX_AWAITED_LAG_MICROS) {
@@ -141,14 +144,14 @@ final class ShapeReader implements LocalViews.LocalRead {
     }
 
     private Resolution chooseCut(
-            Dataflow current, IndexTables tables, ReadRequest request, boolean spansNodes, long knownCut) {
+            Dataflow current, IndexTables tables, ReadRequest request, CutPreference preference, long knownCut) {
         Retention retention = tables.getRetention();
         long newestCut = Math.min(tables.getPublishedCut(), Math.min(knownCut, current.retiredAtCut() - 1));
         MergedCuts merged = current.mergedCuts();
         long cut = request.cut();
         if (!request.isExactCut()) {
             long oldestCut = Math.max(cut, Math.max(current.activeFromCut(), retention.horizon()));
-            long preferredCut = Math.min(service.replicas.getPreferredCut(spansNodes), newestCut);
+            long preferredCut = Math.min(findPreferredCut(preference), newestCut);
             cut = Math.max(merged.roundUp(oldestCut), merged.roundDown(preferredCut));
         } else if (merged.roundUp(cut) != cut) {
             // An open span may still end at this cut.
@@ -171,6 +174,19 @@ final class ShapeReader implements LocalViews.LocalRead {
             lastReadable = new ReadableCut(program, tables, cut);
         }
         return lastReadable;
+    }
+
+    private long findPreferredCut(CutPreference preference) {
+        long cut = service.replicas.getPreferredCut(preference.spansNodes());
+        List<ReadableReplicas.LaggingReplica> laggingReplicas = service.replicas.listLaggingReplicas();
+        for (int i = 0; i < laggingReplicas.size(); i++) {
+            ReadableReplicas.LaggingReplica replica = laggingReplicas.get(i);
+            if (replica.dataflowId() != shape.dataflowId() && preference.includesDataflow(replica.dataflowId())) {
+                cut = Math.min(cut, replica.tables().getPublishedCut());
+                service.replicas.recordHeldBackCut(cut);
+            }
+        }
+        return cut;
     }
 
     private void refreshDataflow() {

@@ -29,6 +29,7 @@ public final class CutHistory {
     private final Map<Address, Lease> leases = new LinkedHashMap<>();
     private long[] localPins = {};
     private long[] pinnedCuts = {};
+    private long heldBackCut = Long.MAX_VALUE;
 
     public CutHistory(long latestCut) {
         Arrays.fill(recentCuts, latestCut);
@@ -47,6 +48,16 @@ public final class CutHistory {
         if (!Arrays.equals(localPins, cuts)) {
             localPins = cuts;
             collectPinnedCuts();
+        }
+    }
+
+    /**
+     * Keeps the cuts from {@code cut} on, as far as they are under 5 s old, for sessions that also read a lagging replica.
+     * {@link Long#MAX_VALUE} lets the previous value stand until it has that age, because those sessions may be waiting.
+     */
+    public void setHeldBackCut(long cut) {
+        if (cut != Long.MAX_VALUE || heldBackCut < recentCuts[MAX_LAG_TICKS]) {
+            heldBackCut = Math.max(cut, recentCuts[MAX_LAG_TICKS]);
         }
     }
 
@@ -86,8 +97,7 @@ public final class CutHistory {
         return () -> {
             readableCuts.add(Math.min(tables.getPublishedCut(), recentCuts[0]));
             long horizon = readableCuts.size() > HISTORY_TICKS ? readableCuts.remove() : 0;
-
-            tables.setRetention(tables.getRetention().advanceTo(horizon, pinnedCuts));
+            tables.setRetention(tables.getRetention().advanceTo(Math.min(horizon, heldBackCut), pinnedCuts));
         };
     }
 

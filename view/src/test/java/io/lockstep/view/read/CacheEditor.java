@@ -2,6 +2,7 @@ package io.lockstep.view.read;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lockstep.protocol.view.CutPreference;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -18,7 +19,7 @@ public final class CacheEditor {
     private final BlockAccess access = new BlockAccess(true, Long.MAX_VALUE);
 
     public CacheEditor(LocalViews.LocalRead read, ReadRequest request) {
-        readable = (ShapeReader.ReadableCut) ((ShapeReader) read).resolve(request, false, true);
+        readable = (ShapeReader.ReadableCut) ((ShapeReader) read).resolve(request, CutPreference.NONE, true);
         access.reset(readable.tables().getBlockSource(), 1);
     }
 

@@ -41,6 +41,7 @@ final class ReplicaRouter {
     private static final long LATENCY_TOLERANCE_NANOS = MICROSECONDS.toNanos(500);
 
     private static final int LATENCY_SMOOTHING = 64;
+    private static final int LAG_MEMORY_RESPONSE_COUNT = 64;
 
     /** Slow answers to fewer reads come from a pause, cold code or distance, and not from this loop's own load. */
     private static final int OVERLOAD_READ_COUNT = 1024;
@@ -64,6 +65,7 @@ final class ReplicaRouter {
     private final Map<Long, Long> lagAcceptanceDeadlines = new HashMap<>();
     private long averageLatencyNanos;
     private int forwardedReadCount;
+    private int remainingLaggingResponseCount;
     private long stableCut;
     private long stableCutExpiryNanos;
 
@@ -137,8 +139,10 @@ final class ReplicaRouter {
         return stableCut > 0 && request.cut() <= stableCut;
     }
 
-    void recordResponse(long startNanos, long reportedStableCut) {
+    void recordResponse(long startNanos, long reportedStableCut, boolean hasLaggingIndex) {
         long nowNanos = loop.nowNanos();
+        remainingLaggingResponseCount =
+                hasLaggingIndex ? LAG_MEMORY_RESPONSE_COUNT : Math.max(0, remainingLaggingResponseCount - 1);
         averageLatencyNanos += (nowNanos - startNanos - averageLatencyNanos) / LATENCY_SMOOTHING;
         if (reportedStableCut >= stableCut) {
             stableCut = reportedStableCut;
@@ -152,6 +156,11 @@ final class ReplicaRouter {
         return next != null && loop.wallClockMicros() - next.timeMicros() < MAX_STABLE_CUT_AGE_MICROS
                 ? stableCut
                 : cluster.latestCut().number();
+    }
+
+    /** Returns whether a recent response has reported {@link io.lockstep.protocol.view.ViewMessage.Rows#hasLaggingIndex}. */
+    boolean hasLaggingIndex() {
+        return remainingLaggingResponseCount > 0;
     }
 
     /** Counts the running reads of partitions that have no replica on this node. */

@@ -147,7 +147,7 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable, Replic
             return false;
         }
         long waitNanos = Math.clamp(timeoutNanos - (nowNanos - startNanos), 0, MAX_REPLICA_WAIT_NANOS);
-        var read = new ViewMessage.Read(query.shape(), query.request(), waitNanos, acceptsLag);
+        var read = new ViewMessage.Read(query.shape(), query.request(), query.preference(), waitNanos, acceptsLag);
         callsByNodeId.put(link.nodeId, link.call(read, this));
         router.timeouts.add(this, router.getHedgeDelayNanos(link, query.request(), callsByNodeId.size()));
         return true;
@@ -179,8 +179,8 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable, Replic
     @Override
     public void onResponse(int nodeId, Message response) {
         switch (response) {
-            case ViewMessage.Rows(Page page, boolean _, long stableCut) -> {
-                router.recordResponse(startNanos, stableCut);
+            case ViewMessage.Rows(Page page, boolean _, long stableCut, boolean hasLaggingIndex) -> {
+                router.recordResponse(startNanos, stableCut, hasLaggingIndex);
                 cancel();
                 result.complete(page);
             }

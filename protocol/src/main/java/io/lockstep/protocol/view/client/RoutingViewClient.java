@@ -4,6 +4,7 @@ import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.view.CutPreference;
 import io.lockstep.protocol.view.EncodedShape;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.Page;
@@ -77,13 +78,13 @@ public final class RoutingViewClient implements ViewClient {
         }
 
         @Override
-        public @Nullable Page tryRead(ReadRequest request, boolean spansNodes, ByteWriter output) {
-            Page page = localRead.tryRead(request, spansNodes, false, output);
-            return page != null ? page : tryFallbacks(request, spansNodes, output);
+        public @Nullable Page tryRead(ReadRequest request, CutPreference preference, ByteWriter output) {
+            Page page = localRead.tryRead(request, preference, false, output);
+            return page != null ? page : tryFallbacks(request, preference, output);
         }
 
-        private @Nullable Page tryFallbacks(ReadRequest request, boolean spansNodes, ByteWriter output) {
-            Page shared = sharedReads.findResult(createQuery(request));
+        private @Nullable Page tryFallbacks(ReadRequest request, CutPreference preference, ByteWriter output) {
+            Page shared = sharedReads.findResult(createQuery(request, preference));
             if (shared != null) {
                 output.writeBytes(shared.rows());
                 return new Page(shared.cut(), shared.rowCount(), new byte[0], null);
@@ -91,7 +92,7 @@ public final class RoutingViewClient implements ViewClient {
             if (router.shouldRefuse(dataflowId, request)) {
                 throw new SqlException(ReadErrors.TOO_MANY_FORWARDED_READS);
             }
-            return router.acceptsLag(dataflowId) ? localRead.tryRead(request, spansNodes, true, output) : null;
+            return router.acceptsLag(dataflowId) ? localRead.tryRead(request, preference, true, output) : null;
         }
 
         @Override
@@ -102,8 +103,8 @@ public final class RoutingViewClient implements ViewClient {
         }
 
         @Override
-        public LoopFuture<Page> read(ReadRequest request, long timeoutNanos) {
-            return sharedReads.read(createQuery(request), timeoutNanos);
+        public LoopFuture<Page> read(ReadRequest request, CutPreference preference, long timeoutNanos) {
+            return sharedReads.read(createQuery(request, preference), timeoutNanos);
         }
 
         @Override
@@ -120,8 +121,8 @@ public final class RoutingViewClient implements ViewClient {
             });
         }
 
-        private ViewQuery createQuery(ReadRequest request) {
-            return ViewQuery.of(dataflowId, encodedShape, request);
+        private ViewQuery createQuery(ReadRequest request, CutPreference preference) {
+            return ViewQuery.of(dataflowId, encodedShape, request, preference, router.hasLaggingIndex());
         }
     }
 }

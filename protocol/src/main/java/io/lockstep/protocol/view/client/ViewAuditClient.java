@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.Service;
+import io.lockstep.protocol.view.CutPreference;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
@@ -193,26 +194,27 @@ public final class ViewAuditClient {
 
     private void readPages(Scan scan, ReadRequest request) {
         Operation operation = scan.operation();
-        operation.sendRequest(new ViewMessage.Read(scan.shape(), request, REPLICA_WAIT_NANOS, true), response -> {
-            Page page = ((ViewMessage.Rows) response).page();
-            Consumer<Boolean> onAdded = operation.unlessStopped(needsMoreRows -> {
-                ReadRequest next = page.next();
-                if (needsMoreRows && next != null) {
-                    operation.pacer.continueAfter(page.rowCount(), () -> readPages(scan, next));
-                } else {
-                    operation.pacer.continueAfter(page.rowCount(), () -> {});
-                    scan.onEnd().run();
-                }
-            });
-            if (page.rows().length < LargeArrays.MIN_BYTES) {
-                onAdded.accept(scan.addPage().test(page));
-            } else {
-                loop.runBlocking(
-                        () -> scan.addPage().test(page),
-                        onAdded,
-                        failure -> operation.fail(SqlException.convertFailure(failure, "cannot sample a row")));
-            }
-        });
+        operation.sendRequest(
+                new ViewMessage.Read(scan.shape(), request, CutPreference.NONE, REPLICA_WAIT_NANOS, true), response -> {
+                    Page page = ((ViewMessage.Rows) response).page();
+                    Consumer<Boolean> onAdded = operation.unlessStopped(needsMoreRows -> {
+                        ReadRequest next = page.next();
+                        if (needsMoreRows && next != null) {
+                            operation.pacer.continueAfter(page.rowCount(), () -> readPages(scan, next));
+                        } else {
+                            operation.pacer.continueAfter(page.rowCount(), () -> {});
+                            scan.onEnd().run();
+                        }
+                    });
+                    if (page.rows().length < LargeArrays.MIN_BYTES) {
+                        onAdded.accept(scan.addPage().test(page));
+                    } else {
+                        loop.runBlocking(
+                                () -> scan.addPage().test(page),
+                                onAdded,
+                                failure -> operation.fail(SqlException.convertFailure(failure, "cannot sample a row")));
+                    }
+                });
     }
 
     private void verifyBlocks(Operation operation, long position, Consumer<Optional<String>> onSuccess) {
