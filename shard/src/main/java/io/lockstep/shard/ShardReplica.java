@@ -152,6 +152,9 @@ final class ShardReplica implements StateMachine {
     @Override
     public void apply(EntryView entry) {
         state.apply(entry);
+        if (state.getLastFenceIndex() == state.appliedIndex()) {
+            context.leaderServices().forgetParentKeys(state.takeEndedFences());
+        }
         context.writer().markDirty(state, entry);
         countPrepareMemory();
         if (leader != null) {
@@ -263,6 +266,7 @@ final class ShardReplica implements StateMachine {
 
     @Override
     public SnapshotWriter installSnapshot(LogPosition position) {
+        long previousIndex = state.appliedIndex();
         state = new AppliedState(shardId);
         return new SnapshotImport(
                 context.endpoint().loop(),
@@ -277,6 +281,9 @@ final class ShardReplica implements StateMachine {
                             installed.appliedPosition(),
                             position);
                     state = installed;
+                    if (installed.getLastFenceIndex() > previousIndex) {
+                        context.leaderServices().forgetAllParentKeys();
+                    }
                 });
     }
 

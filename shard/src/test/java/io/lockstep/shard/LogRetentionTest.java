@@ -27,7 +27,7 @@ class LogRetentionTest {
         EntryFormat.writeTransactionHeader(
                 prepare,
                 request,
-                new PrepareRecord(new GlobalTransactionId(1, 7), 0, 0, 0, List.of()).toHeaderPrefix());
+                new PrepareRecord(new GlobalTransactionId(1, 7), 0, 0, 0, List.of(), List.of()).toHeaderPrefix());
         applyEntry(prepare);
         applyEntry(new ByteWriter());
         assertThat(runTicks(3)).isEqualTo(2);

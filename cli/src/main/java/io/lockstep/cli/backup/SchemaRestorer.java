@@ -46,7 +46,7 @@ final class SchemaRestorer {
         this.saved = saved;
     }
 
-    /** Creates the users, the sequences, and the tables without their checks and foreign keys, and those in {@code unindexedTableNames} without local indexes. */
+    /** Creates the users, the sequences, and the tables without their checks, foreign keys and global indexes, and those in {@code unindexedTableNames} without local indexes. */
     void restoreTables(Set<String> unindexedTableNames) throws SQLException {
         publishCatalog(createBaseCatalog(saved.tables().stream()
                 .map(table -> new Table(
@@ -59,7 +59,11 @@ final class SchemaRestorer {
                         table.primaryKey(),
                         List.of(),
                         List.of(),
-                        unindexedTableNames.contains(table.name()) ? List.of() : table.localIndexes(),
+                        unindexedTableNames.contains(table.name())
+                                ? List.of()
+                                : table.localIndexes().stream()
+                                        .filter(index -> !table.isGlobal(index))
+                                        .toList(),
                         /* isFollowed= */ false))
                 .toList()));
     }

@@ -41,7 +41,9 @@ final class FileValidator {
         this.columnCount = mapping.listColumns().size();
         Table table = mapping.table();
         addKey(mapping, table.primaryKeyName(), table.primaryKey(), /* isUnique= */ true);
-        table.localIndexes().forEach(index -> addKey(mapping, index.name(), index.getColumns(), index.isUnique()));
+        table.localIndexes().stream()
+                .filter(index -> !index.isComputed())
+                .forEach(index -> addKey(mapping, index.name(), index.getColumns(), index.isUnique()));
     }
 
     /** A column that the file lacks has the same value in every row, or else the key is not checked for repetitions. */

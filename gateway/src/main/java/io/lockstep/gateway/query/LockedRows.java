@@ -8,6 +8,7 @@ import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.pgwire.SessionMemory;
+import io.lockstep.protocol.shard.ConstraintKeys;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.async.LoopFuture;
@@ -141,7 +142,8 @@ public final class LockedRows {
 
     private static List<ByteKey> listLockedKeys(Session session, Table table, ScannedKeys keys) {
         return session.coordinator().rows().getLockedKeys().stream()
-                .filter(key -> table.hasPrimaryKey() && keys.containsKey(table, key))
+                .filter(key ->
+                        table.hasPrimaryKey() && !ConstraintKeys.isConstraintKey(key) && keys.containsKey(table, key))
                 .toList();
     }
 

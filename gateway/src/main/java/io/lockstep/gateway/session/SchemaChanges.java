@@ -86,14 +86,16 @@ public final class SchemaChanges {
         CatalogChange change = createBatch(List.of());
         boolean readsOwnWrites = changesUsedTable();
 
-        Supplier<LoopFuture<Void>> rowCheck = () -> SchemaPublisher.checkRows(listValidations(), readsOwnWrites);
-        Supplier<LoopFuture<Void>> verification =
-                () -> session.schema().adoptSchema(before, after).thenCompose(_ -> rowCheck.get());
+        List<Validation> validations = listValidations();
+        Supplier<LoopFuture<Void>> verification = () -> session.schema()
+                .adoptSchema(before, after)
+                .thenCompose(_ -> Futures.forEach(
+                        validations, validation -> validation.checkEnforcedRows(before, readsOwnWrites)));
         List<Integer> lockedIds = listTablesToLock();
         return session.schema()
                 .tableLocks()
                 .lockWrites(lockedIds)
-                .thenCompose(_ -> rowCheck.get())
+                .thenCompose(_ -> Futures.forEach(validations, validation -> validation.checkRows(readsOwnWrites)))
                 .thenCompose(_ -> publish(() ->
                         provisionalChanges.publish(change, findPredictionBase(), createPreconditions(), verification)));
     }
@@ -217,6 +219,7 @@ public final class SchemaChanges {
         return steps.stream()
                 .skip(publishedCount)
                 .flatMap(step -> step.validations.stream())
+                .distinct()
                 .toList();
     }
 }

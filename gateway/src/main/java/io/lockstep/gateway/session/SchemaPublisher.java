@@ -20,6 +20,11 @@ public final class SchemaPublisher {
     public interface Validation {
         /** Reading the transaction's own writes makes it use the altered table, so it must then adopt the change. */
         LoopFuture<Void> checkRows(boolean readsOwnWrites);
+
+        /** Runs once every shard enforces the change. {@code before} is the catalog to which it was applied. */
+        default LoopFuture<Void> checkEnforcedRows(Catalog before, boolean readsOwnWrites) {
+            return checkRows(readsOwnWrites);
+        }
     }
 
     private SchemaPublisher() {}
@@ -42,10 +47,6 @@ public final class SchemaPublisher {
     static LoopFuture<Void> publish(
             Session session, CatalogChange change, @Nullable Catalog base, ChangePreconditions preconditions) {
         return session.changeSchema(() -> session.lane().controller().changeCatalog(change, base, preconditions));
-    }
-
-    static LoopFuture<Void> checkRows(List<Validation> validations, boolean readsOwnWrites) {
-        return Futures.forEach(validations, validation -> validation.checkRows(readsOwnWrites));
     }
 
     /** Repeats {@code attempt} while it conflicts with a table lock, for at most {@code lockstep.wait_timeout}. */

@@ -211,7 +211,7 @@ public final class SchemaTransaction implements SchemaParticipant {
         if (!rows.isActive()) {
             return LoopFuture.DONE;
         }
-        rows.recordSchemaChange();
+        rows.recordRemovedParents();
         return session.token().awaitNode().thenCompose(_ -> {
             Catalog published = session.lane().cluster().metadata().catalog();
             List<Operation.TableReplacement> replacements =

@@ -1,6 +1,5 @@
 package io.lockstep.gateway.session;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.gateway.async.Futures;
@@ -89,8 +88,8 @@ public final class TableLocks {
     private @Nullable TableLock findWriteConflict(
             Catalog catalog, List<TableLock> provisionalLocks, ShardCall.Replanner write) {
         try {
-            WritePlan plan = requireNonNull(write.replan(catalog).write());
-            return findConflict(catalog, lock -> lock.blocksWrite(catalog, plan));
+            WritePlan plan = write.replan(catalog).write();
+            return plan == null ? null : findConflict(catalog, lock -> lock.blocksWrite(catalog, plan));
         } catch (SqlException e) {
             return CommittedSchema.findCause(e, catalog, provisionalLocks, write::replan);
         }

@@ -37,20 +37,29 @@ public final class Transaction implements TransactionContext {
 
     private final Session session;
     private final TransactionIsolation isolation;
+    private final TransactionConstraints constraints;
     private final SavepointMemory savepointMemory;
 
     private Consumer<Boolean> finishListener = _ -> {};
     private boolean isContinuedByQuery;
     private Map<String, List<Object[]>> lockedResults = Map.of();
 
+    /** See {@link StatementOptions#ownerId}. It is 0 until the first request. */
+    private long ownerId;
+
     Transaction(Session session) {
         this.session = session;
         this.isolation = new TransactionIsolation(session, this);
+        this.constraints = new TransactionConstraints(session);
         this.savepointMemory = new SavepointMemory(session.connection().memory());
     }
 
     public TransactionIsolation isolation() {
         return isolation;
+    }
+
+    public TransactionConstraints constraints() {
+        return constraints;
     }
 
     /** {@code listener} learns whether the transaction has committed. */
@@ -146,9 +155,11 @@ public final class Transaction implements TransactionContext {
         SessionParameters.State parameters = session.parameters().state();
         Runnable restoreSchema = session.schema().createSavepoint();
         Runnable restoreModes = isolation.createSavepoint();
+        Runnable restoreConstraints = constraints.createSavepoint();
         session.coordinator().createSavepoint(name, () -> {
             restoreSchema.run();
             restoreModes.run();
+            restoreConstraints.run();
             session.parameters().update(parameters);
             closeLaterPortals.run();
         });
@@ -166,6 +177,9 @@ public final class Transaction implements TransactionContext {
 
     @Override
     public StatementOptions createStatementOptions() {
+        if (ownerId == 0) {
+            ownerId = session.lane().shards().allocateTransactionId();
+        }
         Settings settings = session.settings();
         return new StatementOptions(
                 session.coordinator().getTimestamp(),
@@ -173,7 +187,21 @@ public final class Transaction implements TransactionContext {
                         ? null
                         : settings.timeZone().getId(),
                 (int) NANOSECONDS.toMillis(settings.waitTimeoutNanos()),
-                (int) NANOSECONDS.toMillis(settings.lockTimeoutNanos()));
+                (int) NANOSECONDS.toMillis(settings.lockTimeoutNanos()),
+                null,
+                List.of(),
+                ownerId,
+                constraints.listUncheckedKeys());
+    }
+
+    @Override
+    public boolean hasDeferredKeys() {
+        return !constraints.listUncheckedKeys().isEmpty();
+    }
+
+    @Override
+    public LoopFuture<Void> runDeferredChecks() {
+        return constraints.runAllChecks();
     }
 
     @Override
@@ -265,6 +293,8 @@ public final class Transaction implements TransactionContext {
         finishListener.accept(isCommitted);
         session.parameters().finishTransaction(isCommitted);
         isolation.reset();
+        constraints.reset();
+        ownerId = 0;
 
         isContinuedByQuery = false;
         LoopFuture<Void> release = session.schema().finishTransaction();

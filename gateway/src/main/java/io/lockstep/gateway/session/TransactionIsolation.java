@@ -1,11 +1,13 @@
 package io.lockstep.gateway.session;
 
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.SessionCommand.Isolation;
 import io.lockstep.sql.plan.SessionCommand.TransactionModes;
 import io.lockstep.storage.ByteKey;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The modes of a session's current transaction, the accesses that they allow, and the cut that it may hold. */
@@ -20,6 +22,7 @@ public final class TransactionIsolation {
     private @Nullable Snapshot snapshot;
     private boolean hasReadWithoutLock;
     private boolean hasWrite;
+    private boolean isUnrestricted;
 
     /** Whether a query string or pipeline has begun to read at one cut, which its last statement must use too. */
     private boolean hasImplicitCut;
@@ -84,7 +87,27 @@ public final class TransactionIsolation {
         return !isReadOnly() && session.isWriter() && getLevel() != Isolation.READ_COMMITTED;
     }
 
+    /** Runs {@code work} as under READ COMMITTED. A constraint needs the latest rows of any shard key value, at every level. */
+    public <T> LoopFuture<T> runUnrestricted(Supplier<LoopFuture<T>> work) {
+        if (isUnrestricted) {
+            return Futures.call(work);
+        }
+        boolean hadReadWithoutLock = hasReadWithoutLock;
+        return Futures.call(() -> {
+                    checkLockAllowed();
+                    isUnrestricted = true;
+                    return work.get();
+                })
+                .whenComplete((_, _) -> {
+                    isUnrestricted = false;
+                    hasReadWithoutLock = hadReadWithoutLock;
+                });
+    }
+
     Isolation getLevel() {
+        if (isUnrestricted) {
+            return Isolation.READ_COMMITTED;
+        }
         return level == null
                 ? SessionParameters.parseIsolation(session.settings().defaultIsolation())
                 : level;

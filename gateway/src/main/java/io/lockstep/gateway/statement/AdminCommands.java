@@ -2,14 +2,15 @@ package io.lockstep.gateway.statement;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.lockstep.gateway.query.ConstraintCheck;
 import io.lockstep.gateway.session.FollowedTables;
+import io.lockstep.gateway.session.SchemaPublisher;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.settings.Setting;
 import io.lockstep.gateway.settings.Settings;
+import io.lockstep.gateway.write.GlobalIndexBuild;
 import io.lockstep.pgwire.ScramVerifier;
 import io.lockstep.protocol.layout.FanOuts;
 import io.lockstep.protocol.layout.ViewQueryValidator;
@@ -26,6 +27,7 @@ import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -62,13 +64,13 @@ final class AdminCommands {
         validateViews(change);
         FollowedTables.checkSchemaChange(session, catalog, change);
         noteFanOuts(session, catalog, change);
-        return session.schema()
-                .applyChange(
-                        catalog,
-                        change,
-                        Lists.transform(
-                                ddl.rowChecks(),
-                                check -> readsOwnWrites -> ConstraintCheck.checkRows(session, check, readsOwnWrites)));
+
+        List<SchemaPublisher.Validation> validations = new ArrayList<>();
+        ddl.rowChecks()
+                .forEach(check ->
+                        validations.add(readsOwnWrites -> ConstraintCheck.checkRows(session, check, readsOwnWrites)));
+        validations.addAll(GlobalIndexBuild.listBuilds(session, catalog, change));
+        return session.schema().applyChange(catalog, change, validations);
     }
 
     /** Fails with 40001 if IF [NOT] EXISTS skips something only because the private catalog lacks another session's change. */

@@ -44,6 +44,10 @@ final class SessionCommands {
                 transaction.isolation().setModes(set.modes());
             }
             case SessionCommand.SetSetting set -> session.parameters().set(set.name(), set.value(), set.isLocal());
+            case SessionCommand.SetConstraints set -> {
+                warnIfOutsideBlock(session);
+                return transaction.constraints().setModes(set.names(), set.isDeferred());
+            }
             case SessionCommand.ResetAll _ -> session.parameters().resetAll();
             case SessionCommand.Prepare prepare -> {
                 return registry.startParsing(prepare.sql(), prepare.parameterTypes())

@@ -1,6 +1,7 @@
 package io.lockstep.gateway.statement;
 
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.query.ExpiredCuts;
 import io.lockstep.gateway.session.CommittedCatalog;
 import io.lockstep.gateway.session.CommittedSchema;
 import io.lockstep.gateway.session.Session;
@@ -10,16 +11,16 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.ChangePreconditions;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.plan.Command;
-import org.jspecify.annotations.Nullable;
 
 /** Decides whether one execution of a statement starts again after a failure, and waits until it can. */
 final class StatementRetries {
     private final Session session;
-    private @Nullable Long firstCutExpiryNanos;
+    private final ExpiredCuts expiredCuts;
     private boolean isStale;
 
     StatementRetries(Session session) {
         this.session = session;
+        this.expiredCuts = new ExpiredCuts(session);
     }
 
     /** Completes when the statement can be planned again, or fails with {@code failure} if that would not help. */
@@ -42,7 +43,7 @@ final class StatementRetries {
         }
         portal.close();
         session.restartStatement();
-        return isStale ? session.awaitCatalogAfter(catalogVersion) : advancePastExpiredCut();
+        return isStale ? session.awaitCatalogAfter(catalogVersion) : expiredCuts.advancePastExpiredCut();
     }
 
     /** Locks, writes and the row checks of DDL need a cut from after their own steps, not only from after the statement began. */
@@ -64,26 +65,11 @@ final class StatementRetries {
     }
 
     /**
-     * The first partition chooses the cut of a query. If its replica lags, the others may have dropped that cut. A write that
-     * follows uncommitted DDL may commit it, so its failure can be that of the DDL's row checks, which a retry would hide.
+     * A write that follows uncommitted DDL may commit it, so its failure can be that of the DDL's row checks, which a retry would hide.
      */
     private boolean canRetryAtNewerCut(CompiledStatement statement, Throwable failure, boolean followsDdl) {
         Command command = statement.command();
         return (command instanceof Command.Query || (command instanceof Command.Write && !followsDdl))
-                && !session.transaction().isolation().holdsOneCut()
-                && (firstCutExpiryNanos == null
-                        || session.lane().loop().nowNanos() - firstCutExpiryNanos
-                                < session.settings().waitTimeoutNanos())
-                && Futures.hasSqlState(failure, SqlState.SNAPSHOT_TOO_OLD);
-    }
-
-    private LoopFuture<Void> advancePastExpiredCut() {
-        if (firstCutExpiryNanos == null) {
-            firstCutExpiryNanos = session.lane().loop().nowNanos();
-        }
-        long expiredCut = session.token().minimumCut();
-        return session.awaitCut(cut -> cut.number() > expiredCut, _ -> "this node has no cut after " + expiredCut)
-                .thenRun(() -> session.token()
-                        .addCut(session.lane().cluster().latestCut().number()));
+                && expiredCuts.canRetry(failure);
     }
 }

@@ -93,8 +93,8 @@ public final class RowParticipant implements Participant {
         return containsAny(insertedTableIds, parentTableIds) || (mayHaveRemovedParents && parentTableIds.length > 0);
     }
 
-    /** Follows DDL of this transaction. A foreign key prevents later removals of its parents, but not the earlier ones. */
-    public void recordSchemaChange() {
+    /** Follows the removal of a referenced row, or DDL, which may have added a foreign key to a removed one. */
+    public void recordRemovedParents() {
         for (TransactionPart part : parts.list()) {
             part.mayHaveRemovedParents = part.mayHaveRemovedKeys;
             mayHaveRemovedParents |= part.mayHaveRemovedKeys;
@@ -103,9 +103,8 @@ public final class RowParticipant implements Participant {
 
     public Stream<LockId> streamHeldLocks() {
         return parts.list().stream()
-                .map(part -> part.shardTransaction)
-                .filter(ShardTransaction::isOpen)
-                .map(ShardTransaction::getLockId);
+                .filter(TransactionPart::mayBlockOthers)
+                .map(part -> part.shardTransaction.getLockId());
     }
 
     /** Returns the locks that this transaction holds under any of {@code shardKeys}. */
@@ -154,12 +153,23 @@ public final class RowParticipant implements Participant {
             insertedTableIds.add(tableId);
             part.insertedTableIds.add(tableId);
         }
-        part.mayHaveRemovedKeys |= call.isWrite()
+        if (context.hasDeferredKeys() && call.plan().write() != null) {
+            part.uncheckedTableIds.add(tableId);
+        }
+        part.mayHaveRemovedKeys |= call.plan().write() != null
                 && !(call.plan().write() instanceof WritePlan.Insert insert && insert.onConflict() == null);
         unsentCallCount++;
         long callBytes = call.countPackedBytes();
         unsentBytes += callBytes;
         totalBytes += callBytes;
+    }
+
+    /** Returns a key of each part that may have written {@code tableId} without checking a deferred foreign key. */
+    public List<ByteKey> listUncheckedKeys(int tableId) {
+        return parts.list().stream()
+                .filter(part -> part.hasWrites && part.uncheckedTableIds.contains(tableId))
+                .map(part -> part.shardKeys.getFirst())
+                .toList();
     }
 
     /** Confirms that every key is still locked. Requires a flush. */
@@ -183,6 +193,13 @@ public final class RowParticipant implements Participant {
     /** Takes the missing locks and runs the queued statements, without committing. */
     public LoopFuture<Void> flush() {
         return flush(UnaryOperator.identity());
+    }
+
+    /** Like {@link #flush()}, for statements that do not wait for each other, in whichever order transactions send them. */
+    public LoopFuture<Void> flushConcurrently() {
+        List<TransactionPart> targets =
+                startRequests().stream().filter(TransactionPart::needsRequest).toList();
+        return round.start(targets, false, RequestRound.MAX_CONCURRENT_REQUESTS, UnaryOperator.identity());
     }
 
     /** Like {@link #flush()}, for statements that may reference what flushed ones have changed in {@code parentTableIds}. */
@@ -276,7 +293,9 @@ public final class RowParticipant implements Participant {
 
     /** Returns whether a write has failed or not run, so that the client gets an error for it and not for its COMMIT. */
     boolean hasUnfinishedWrite() {
-        return parts.list().stream().flatMap(part -> part.queuedCalls.stream()).anyMatch(ShardCall::isWrite);
+        return parts.list().stream()
+                .flatMap(part -> part.queuedCalls.stream())
+                .anyMatch(call -> call.isWrite() && !call.isDeferredCheck());
     }
 
     /** Returns the number of statements in effect in each part. Requires a flush. */

@@ -9,9 +9,11 @@ import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.type.ValueCosts;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ public final class ShardCall extends ShardStatement implements WriteOutcome {
     private final @Nullable Replanner replanner;
     private long queuePosition;
     private boolean retainsRows;
+    private boolean isDeferredCheck;
     private @Nullable StatementResult result;
 
     private ShardCall(
@@ -44,6 +47,29 @@ public final class ShardCall extends ShardStatement implements WriteOutcome {
     public static ShardCall ofWrite(
             ShardPlan plan, byte[] parameters, byte @Nullable [] rows, boolean isPartial, Replanner replanner) {
         return new ShardCall(plan, parameters, rows, isPartial, replanner);
+    }
+
+    /** Returns a {@link io.lockstep.protocol.shard.ConstraintPlan.CheckReferences}, whose failure is that of no earlier statement. */
+    public static ShardCall ofDeferredCheck(ShardPlan plan, Replanner replanner) {
+        ShardCall call = new ShardCall(plan, new byte[0], null, false, replanner);
+        call.isDeferredCheck = true;
+        return call;
+    }
+
+    /** Removes the rows that follow those of RETURNING from the result, and returns them. See {@link io.lockstep.protocol.shard.ReportedChange}. */
+    public byte[] takeReportedRows() {
+        byte[] packed = getResult().packedRows();
+        ByteReader input = new ByteReader(packed);
+        long returnedCount = requireNonNull(plan.write()).returning().isEmpty() ? 0 : countRows();
+        for (long index = 0; index < returnedCount; index++) {
+            var _ = input.skip(input.readVarInt());
+        }
+        result = new StatementResult(countRows(), Arrays.copyOf(packed, input.position()));
+        return Arrays.copyOfRange(packed, input.position(), packed.length);
+    }
+
+    boolean isDeferredCheck() {
+        return isDeferredCheck;
     }
 
     @Override

@@ -15,6 +15,12 @@ public interface TransactionContext {
 
     StatementOptions createStatementOptions();
 
+    /** Returns whether the options name a foreign key that writes do not check. */
+    boolean hasDeferredKeys();
+
+    /** Runs or queues the checks of constraints that have waited for the commit. */
+    LoopFuture<Void> runDeferredChecks();
+
     /** Returns the number of shard key values beyond which several share one transaction on their shard. */
     int getMaxUngroupedKeyCount();
 

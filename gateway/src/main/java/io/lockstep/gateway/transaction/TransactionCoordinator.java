@@ -87,7 +87,7 @@ public final class TransactionCoordinator {
             return finishTransaction(true);
         }
         state = new Committing(chooseTimestamp(), isInBlock());
-        return (hasSchemaChanges ? commitRowsAndSchema() : commitRows()).handleCompose((_, failure) -> {
+        return checkAndCommit(hasSchemaChanges).handleCompose((_, failure) -> {
             if (failure == null) {
                 return finishTransaction(true);
             }
@@ -105,7 +105,13 @@ public final class TransactionCoordinator {
     /** Commits the writes of a statement that is its whole transaction before it ends, so that it can start over after a failure. */
     public LoopFuture<Void> commitStatement() {
         checkState(!isInBlock() && !schema.isActive(), "the statement is not its whole transaction");
-        return commitRows().thenRun(this::recordCommittedRows);
+        return checkAndCommit(false).thenRun(this::recordCommittedRows);
+    }
+
+    /** Undoes the writes of a statement that is its whole transaction, which can then start over. */
+    public void abortStatement() {
+        var _ = rows.abort();
+        rows = rows.recycle();
     }
 
     /** Records that the running statement, which is its whole transaction, has committed rows. */
@@ -135,10 +141,11 @@ public final class TransactionCoordinator {
     /** Precedes batches that commit outside this transaction. Rows under a value with uncommitted writes cannot be in such a batch. */
     public LoopFuture<Void> prepareBulkWrite() {
         return rows.flush()
-                .thenCompose(_ ->
-                        rows.hasWrites() && rows.getUsedTableIds().intStream().allMatch(this::hidesRowsOf)
-                                ? commitRows()
-                                : rows.confirmLocks());
+                .thenCompose(_ -> rows.hasWrites()
+                                && !context.hasDeferredKeys()
+                                && rows.getUsedTableIds().intStream().allMatch(this::hidesRowsOf)
+                        ? commitRows()
+                        : rows.confirmLocks());
     }
 
     /** Never fails. */
@@ -200,6 +207,14 @@ public final class TransactionCoordinator {
         return state instanceof Started started
                 ? started.timestamp()
                 : DateTimes.fromUnixMicros(loop.wallClockMicros());
+    }
+
+    private LoopFuture<Void> checkAndCommit(boolean hasSchemaChanges) {
+        LoopFuture<Void> checks = context.runDeferredChecks();
+        if (!checks.hasSucceeded()) {
+            return checks.thenCompose(_ -> checkAndCommit(hasSchemaChanges));
+        }
+        return hasSchemaChanges ? commitRowsAndSchema() : commitRows();
     }
 
     private LoopFuture<Void> commitRows() {

@@ -1,5 +1,6 @@
 package io.lockstep.gateway.transaction;
 
+import io.lockstep.protocol.shard.ConstraintKeys;
 import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardTransaction;
@@ -24,6 +25,10 @@ final class TransactionPart implements Consumer<ShardResult> {
     final List<ShardCall> queuedCalls = new ArrayList<>(2);
     final List<ByteKey> shardKeys = new ArrayList<>(1);
     final IntSet insertedTableIds = new IntArraySet(2);
+
+    /** The tables that it has written while a foreign key was deferred. */
+    final IntSet uncheckedTableIds = new IntArraySet(0);
+
     ShardTransaction shardTransaction;
 
     /** Whether a request has succeeded. */
@@ -37,7 +42,7 @@ final class TransactionPart implements Consumer<ShardResult> {
     /** Whether it has had a write that can remove a primary key. */
     boolean mayHaveRemovedKeys;
 
-    /** Whether its transaction has changed the schema after such a write, and so may have added a foreign key to those rows. */
+    /** Whether such a write has removed a referenced row, or has preceded DDL that may have added a foreign key to its rows. */
     boolean mayHaveRemovedParents;
 
     /** See {@link ShardResult#changeBytes}. */
@@ -68,6 +73,7 @@ final class TransactionPart implements Consumer<ShardResult> {
         shardKeys.add(shardKey);
         shardTransaction.restart(List.of(shardKey.bytes()));
         insertedTableIds.clear();
+        uncheckedTableIds.clear();
         isLocked = false;
         isGroup = false;
         mayHaveRemovedKeys = false;
@@ -134,6 +140,13 @@ final class TransactionPart implements Consumer<ShardResult> {
         }
         queuedCalls.clear();
         error = null;
+    }
+
+    /** A fence blocks others already while its first request waits. */
+    boolean mayBlockOthers() {
+        return shardTransaction.isOpen()
+                || (!shardTransaction.listBlockers().isEmpty()
+                        && shardKeys.stream().anyMatch(ConstraintKeys::isConstraintKey));
     }
 
     boolean needsRequest() {

@@ -44,7 +44,7 @@ final class BatchQueue {
     private record Batch(int shardId, BatchRows rows) {}
 
     private final Session session;
-    private final PreparedWrite write;
+    private final BatchedWrite write;
     private final byte[] parameters;
     private final @Nullable ParameterBatch[] openBatches;
     private final List<Batch> queue = new ArrayList<>();
@@ -65,7 +65,7 @@ final class BatchQueue {
     private @Nullable SqlError error;
     private LoopFuture<Void> nextReply = new LoopFuture<>();
 
-    BatchQueue(Session session, PreparedWrite write, byte[] parameters) {
+    BatchQueue(Session session, BatchedWrite write, byte[] parameters, boolean isHidden) {
         this.session = session;
         this.write = write;
         this.parameters = parameters;
@@ -79,7 +79,7 @@ final class BatchQueue {
                         * (MAX_QUEUED_BATCHES + openBatches.length)
                         * session.lane().resources().tuning().bulkBatchBytes());
         this.plan = write.shardPlan();
-        this.isHidden = session.coordinator().hidesRowsOf(write.tableId());
+        this.isHidden = isHidden;
     }
 
     /** Returns whether a write that holds {@code heldBytes} should free them, instead of growing by {@code growthBytes}. */
@@ -318,6 +318,6 @@ final class BatchQueue {
     private LoopFuture<Void> awaitViews(Batch batch) {
         return session.cancellation()
                 .awaitCompletion(
-                        session.lane().bulkWritePacer().admit(IntSet.of(write.tableId()), batch.rows.getSizeBytes()));
+                        session.lane().bulkWritePacer().admit(IntSet.of(plan.tableId()), batch.rows.getSizeBytes()));
     }
 }

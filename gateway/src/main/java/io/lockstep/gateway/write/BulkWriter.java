@@ -23,7 +23,8 @@ final class BulkWriter {
 
     BulkWriter(Session session, PreparedWrite write, byte[] parameters) {
         this.session = session;
-        this.batches = new BatchQueue(session, write, parameters);
+        this.batches =
+                new BatchQueue(session, write, parameters, session.coordinator().hidesRowsOf(write.tableId()));
         this.batchBytes = session.lane().resources().tuning().bulkBatchBytes();
         this.needsSort = write.canRepeatShardKey();
         // A restore fills an empty cluster, and starts over if it fails.

@@ -2,6 +2,8 @@ package io.lockstep.gateway.write;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import io.lockstep.gateway.query.PreparedQuery;
@@ -25,7 +27,7 @@ import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.packed.MeteredRows;
 import io.lockstep.sql.packed.PackedExpression;
 import io.lockstep.sql.plan.Command;
-import io.lockstep.sql.plan.ImmutableKey;
+import io.lockstep.sql.plan.GlobalConstraints;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.storage.ByteKey;
@@ -40,7 +42,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An INSERT, UPDATE or DELETE, compiled as far as the gateway needs to route it. It belongs to one event loop. */
-public final class PreparedWrite implements ShardCall.Replanner {
+public final class PreparedWrite implements BatchedWrite {
     /** A key that is copied from fewer parameter bytes is too cheap to need the work meter. */
     private static final int MAX_UNMETERED_BYTES = 16 << 10;
 
@@ -64,7 +66,11 @@ public final class PreparedWrite implements ShardCall.Replanner {
     private final @Nullable ComputedParameters computedParameters;
     private final @Nullable PreparedQuery source;
     private final @Nullable WriteLocks locks;
-    private final boolean mayChangeImmutableKey;
+    private final GlobalConstraints constraints;
+    private final ConstraintEnforcer enforcer;
+    private final @Nullable GlobalUpsert globalUpsert;
+    private final boolean hasDeferrableKeys;
+    private final boolean mayChangeShardKey;
     private final @Nullable PreparedQuery firstKeyChange;
 
     private final boolean hasDependentRows;
@@ -79,6 +85,15 @@ public final class PreparedWrite implements ShardCall.Replanner {
      */
     public PreparedWrite(
             Catalog catalog, Command.Write command, int parameterCount, Function<Catalog, Command.Write> rebinder) {
+        this(catalog, command, parameterCount, rebinder, /* isFixed= */ false);
+    }
+
+    private PreparedWrite(
+            Catalog catalog,
+            Command.Write command,
+            int parameterCount,
+            Function<Catalog, Command.Write> rebinder,
+            boolean isFixed) {
         this.command = command;
         this.rebinder = rebinder;
         table = catalog.getTable(command.plan().tableId());
@@ -107,8 +122,12 @@ public final class PreparedWrite implements ShardCall.Replanner {
         locks = command.lockKeys() == null || reads == null
                 ? null
                 : new WriteLocks(catalog, table, reads, command.lockKeys());
-        mayChangeImmutableKey = command.plan()
-                .mayChangeColumns(table, ImmutableKey.of(catalog, table).columns());
+        constraints = findConstraints(catalog, plan);
+        enforcer = new ConstraintEnforcer(catalog, constraints);
+        globalUpsert = isFixed ? null : GlobalUpsert.prepare(catalog, plan);
+        hasDeferrableKeys = !(plan instanceof WritePlan.Delete)
+                && table.foreignKeys().stream().anyMatch(ForeignKey::isDeferrable);
+        mayChangeShardKey = plan.mayChangeColumns(table, List.of(table.getShardKeyColumn()));
         firstKeyChange = command.keyChangeCheck() == null
                 ? null
                 : new PreparedQuery(catalog, command.keyChangeCheck().planFirstViolation());
@@ -116,16 +135,45 @@ public final class PreparedWrite implements ShardCall.Replanner {
         hasDependentRows = changesParentKeys(catalog, table, command.plan());
         canRepeatShardKey = table.primaryKey().size() > 1 && namesSingleRows(table, command.plan(), parameterCount);
 
-        shardKeyUpdateFactory =
-                command.plan() instanceof WritePlan.Update update && ShardKeyUpdate.isApplicable(catalog, update)
-                        ? totalCount -> new ShardKeyUpdate(catalog, update, totalCount)
-                        : null;
+        shardKeyUpdateFactory = command.plan() instanceof WritePlan.Update update
+                        && update.assignments().stream()
+                                .anyMatch(assignment -> assignment.column() == table.getShardKeyColumn())
+                ? totalCount -> new ShardKeyUpdate(catalog, update, totalCount)
+                : null;
+    }
+
+    /** Prepares a part of another write, for {@link RowCalls}. All parts must use one schema version, so a schema change fails it. */
+    static PreparedWrite ofFixedPlan(Catalog catalog, WritePlan plan) {
+        return new PreparedWrite(
+                catalog,
+                new Command.Write(plan, null, List.of(), null),
+                0,
+                _ -> {
+                    throw createSchemaChangeError();
+                },
+                /* isFixed= */ true);
     }
 
     /** Queues the statement in the session's transaction. */
     public LoopFuture<WriteOutcome> execute(Session session, PackedParameters parameters) {
         checkTarget(session);
         session.transaction().isolation().recordWrite();
+        var _ = deferKeys(session);
+        return (!constraints.isEmpty() || shardKeyUpdateFactory != null)
+                        && locks == null
+                        && session.transaction().isSingleStatement()
+                ? RestartableWrite.execute(session, shardPlan.catalogVersion(), () -> executeOnce(session, parameters))
+                : executeOnce(session, parameters);
+    }
+
+    /** Precedes an execution, and returns whether that skips a foreign key. The end of a single statement is its commit anyway. */
+    boolean deferKeys(Session session) {
+        return hasDeferrableKeys
+                && !session.transaction().isSingleStatement()
+                && DeferredReferences.deferKeys(session, table);
+    }
+
+    private LoopFuture<WriteOutcome> executeOnce(Session session, PackedParameters parameters) {
 
         if (source == null && computedParameters == null) {
             return enqueueWrite(session, parameters.toByteArray());
@@ -171,6 +219,10 @@ public final class PreparedWrite implements ShardCall.Replanner {
     }
 
     private LoopFuture<WriteOutcome> enqueueWrite(Session session, byte[] parameters) {
+        if (globalUpsert != null) {
+            GlobalUpsert.Execution upsert = globalUpsert.start(session);
+            return upsert.addRow(parameters).thenCompose(_ -> upsert.finish());
+        }
         if (shardKeyUpdateFactory != null && !session.settings().isSingleKey()) {
             return shardKeyUpdateFactory
                     .apply(RowCodec.countFields(parameters, 0, parameters.length))
@@ -186,8 +238,8 @@ public final class PreparedWrite implements ShardCall.Replanner {
         return ShardPlan.ofWrite(catalog, usedParameters.renumberParameters(rebindPlan(catalog)));
     }
 
-    /** Like {@link #replan}, for rows that were read under the old plan, so that its names must keep their meaning. */
-    ShardPlan replanRemainingRows(Catalog catalog) {
+    @Override
+    public ShardPlan replanRemainingRows(Catalog catalog) {
         WritePlan rebound = rebindPlan(catalog);
         if (!describeTarget(rebound).equals(describeTarget(command.plan()))) {
             throw createSchemaChangeError();
@@ -202,6 +254,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
                 source != null || command.computedParameters().stream().anyMatch(Expressions::containsSubquery);
         if ((hasReadRows && catalog.getTable(rebound.plan().tableId()).storageId() != table.storageId())
                 || !describeInterface(rebound).equals(describeInterface(command))
+                || !findConstraints(catalog, rebound.plan()).equals(constraints)
                 || !UsedParameters.findUsedParameters(rebound.plan(), usedParameters.parameterCount())
                         .equals(usedParameters)) {
             throw createSchemaChangeError();
@@ -209,13 +262,32 @@ public final class PreparedWrite implements ShardCall.Replanner {
         return rebound.plan();
     }
 
+    private static GlobalConstraints findConstraints(Catalog catalog, WritePlan plan) {
+        return GlobalConstraints.find(ShardPlan.listRelatedTables(catalog, plan.tableId()), plan);
+    }
+
     public static SqlException createSchemaChangeError() {
         return new SqlException(
                 SqlState.SERIALIZATION_FAILURE, "could not serialize access due to a concurrent schema change");
     }
 
-    int[] getRemoteParentIds() {
+    @Override
+    public int[] getRemoteParentIds() {
         return remoteParentIds;
+    }
+
+    /** Returns whether its calls must not commit before the {@link #enforcer} has seen their results. */
+    boolean hasGlobalConstraints() {
+        return !constraints.isEmpty();
+    }
+
+    ConstraintEnforcer enforcer() {
+        return enforcer;
+    }
+
+    @Nullable
+    GlobalUpsert globalUpsert() {
+        return globalUpsert;
     }
 
     boolean referencesOwnTable() {
@@ -230,7 +302,8 @@ public final class PreparedWrite implements ShardCall.Replanner {
         return command.plan().tableId();
     }
 
-    ShardPlan shardPlan() {
+    @Override
+    public ShardPlan shardPlan() {
         return shardPlan;
     }
 
@@ -268,7 +341,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
         if (!isInsert() && key.equals(NULL_KEY)) {
             return LoopFuture.completedFuture(new CombinedOutcome(List.of(), 0));
         }
-        ShardCall call = createCall(parameters);
+        ShardCall call = createCall(parameters, /* isPartial= */ false);
         RowParticipant rows = session.coordinator().rows();
         if (rows.mayHaveChangedParents(remoteParentIds)
                 && (rows.getLockedKeys().size() > 1 || rows.isAdditionalKey(key))) {
@@ -277,23 +350,37 @@ public final class PreparedWrite implements ShardCall.Replanner {
                         session.transaction().enqueue(key, call);
                         return rows.flushChildren(remoteParentIds);
                     })
-                    .thenApply(_ -> call);
+                    .thenCompose(_ -> finishCall(session, call));
         }
         session.transaction().enqueue(key, call);
-        return LoopFuture.completedFuture(call);
+        return finishCall(session, call);
     }
 
-    ShardCall createCall(byte[] parameters) {
-        return ShardCall.ofWrite(shardPlan, parameters, null, false, this);
+    private LoopFuture<WriteOutcome> finishCall(Session session, ShardCall call) {
+        return constraints.isEmpty() ? LoopFuture.completedFuture(call) : enforceConstraints(session, List.of(call));
+    }
+
+    /** Sends {@code calls}, which are all those of the statement, and enforces the global constraints on their changes. */
+    LoopFuture<WriteOutcome> enforceConstraints(Session session, List<ShardCall> calls) {
+        session.recordProgress();
+        return session.coordinator()
+                .rows()
+                .flush()
+                .thenCompose(_ -> enforcer.enforceOnCalls(session, calls))
+                .thenApply(added -> new CombinedOutcome(ImmutableList.copyOf(Iterables.concat(calls, added)), 0));
+    }
+
+    ShardCall createCall(byte[] parameters, boolean isPartial) {
+        return ShardCall.ofWrite(shardPlan, parameters, null, isPartial, this);
     }
 
     ShardCall createRowsCall(byte[] parameters, byte[] packedRows, boolean isPartial) {
         return ShardCall.ofWrite(shardPlan, parameters, packedRows, isPartial, this::replanRemainingRows);
     }
 
-    /** Returns whether {@link #checkKeyChanges} predicts if a shard refuses the change of an {@link ImmutableKey}. */
+    /** Returns whether {@link #checkKeyChanges} predicts if a shard refuses the change of a shard key. */
     boolean canCheckKeyChanges() {
-        return !mayChangeImmutableKey || firstKeyChange != null;
+        return !mayChangeShardKey || firstKeyChange != null;
     }
 
     LoopFuture<Void> checkKeyChanges(Session session, Object[] parameters) {

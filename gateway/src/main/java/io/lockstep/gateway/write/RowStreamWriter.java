@@ -67,6 +67,7 @@ final class RowStreamWriter {
     private final Set<ByteKey> openKeys = new LinkedHashSet<>();
 
     private final @Nullable UpsertKeys upsertKeys;
+    private final GlobalUpsert.@Nullable Execution globalUpsert;
     /** Whether the rows of one shard key value affect each other, so that a bulk write must not divide them. */
     private final boolean keepsKeysWhole;
     /** Whether an upsert has duplicates that only a shard can accept or refuse, so that it cannot be a bulk write. */
@@ -94,7 +95,12 @@ final class RowStreamWriter {
         this.isHiddenLoad = write.isInsert()
                 && session.coordinator().hidesRowsOf(write.tableId())
                 && (isPerKey || !write.referencesOwnTable());
+        GlobalUpsert upsert = write.globalUpsert();
+        this.globalUpsert = upsert == null ? null : upsert.start(session);
+        boolean defersKeys = !isSingleStatement && write.deferKeys(session);
         this.allowsBulk = (isHiddenLoad || (isPerKey && isSingleStatement))
+                && !write.hasGlobalConstraints()
+                && !defersKeys
                 && !write.returnsRows()
                 && session.transaction().isolation().allowsSeveralKeys();
         this.upsertKeys = allowsBulk ? write.createUpsertKeys() : null;
@@ -125,6 +131,9 @@ final class RowStreamWriter {
 
     LoopFuture<WriteOutcome> finish() {
         memory.release();
+        if (globalUpsert != null) {
+            return globalUpsert.finish();
+        }
         BulkWriter bulk = bulkWriter;
         if (bulk == null) {
             // If only the shards can find a refused change of a key, one transaction makes that refusal precede every
@@ -160,6 +169,9 @@ final class RowStreamWriter {
     }
 
     private LoopFuture<Void> routeRow() {
+        if (globalUpsert != null) {
+            return globalUpsert.addRow(Arrays.copyOf(row.array(), row.offset() + row.length()));
+        }
         long heldBytes = bufferedBytes
                 + (bulkWriter == null ? 0 : bulkWriter.pendingBytes())
                 + (upsertKeys == null ? 0 : upsertKeys.estimateBytes());
@@ -227,21 +239,24 @@ final class RowStreamWriter {
     }
 
     private LoopFuture<WriteOutcome> finishInTransaction() {
-        WriteOutcome outcome = new CombinedOutcome(calls, 0);
+        return finishCalls()
+                .thenCompose(_ -> write.hasGlobalConstraints()
+                        ? write.enforceConstraints(session, calls)
+                        : LoopFuture.completedFuture(new CombinedOutcome(calls, 0)));
+    }
+
+    private LoopFuture<Void> finishCalls() {
         if (!mayHaveParentInOtherPart()) {
             enqueueBuffer(true);
             closeStatement();
-            return LoopFuture.completedFuture(outcome);
+            return LoopFuture.DONE;
         }
         // The references are checked at the end of the statement, when every part has its rows.
         enqueueBuffer(false);
-        return getRows()
-                .flush()
-                .thenCompose(_ -> {
-                    closeStatement();
-                    return getRows().flushChildren(write.getRemoteParentIds());
-                })
-                .thenApply(_ -> outcome);
+        return getRows().flush().thenCompose(_ -> {
+            closeStatement();
+            return getRows().flushChildren(write.getRemoteParentIds());
+        });
     }
 
     private boolean mayHaveParentInOtherPart() {

@@ -1,19 +1,21 @@
 package io.lockstep.gateway.write;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Bytes;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
-import io.lockstep.gateway.session.Transaction;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.gateway.transaction.WriteOutcome;
+import io.lockstep.protocol.shard.ReportedChange;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
-import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.packed.MeteredRows;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.WritePlan;
-import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.PackedRows;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,60 +34,53 @@ final class ShardKeyUpdate {
             values.add(new Expression.Parameter(parameterCount + values.size(), column.type()));
         }
         update.assignments().forEach(assignment -> updatedRow.set(assignment.column(), assignment.value()));
-        delete =
-                prepareWrite(catalog, new WritePlan.Delete(table.id(), update.shardKey(), update.filter(), updatedRow));
-        insert = prepareWrite(
+        delete = PreparedWrite.ofFixedPlan(
+                catalog,
+                new WritePlan.Delete(table.id(), update.shardKey(), update.filter(), updatedRow, /* isMove= */ true));
+        insert = PreparedWrite.ofFixedPlan(
                 catalog,
                 new WritePlan.Insert(
                         table.id(), values.get(table.getShardKeyColumn()), values, null, update.returning()));
     }
 
-    /** Returns whether {@code update} assigns the shard key of a table on which a DELETE triggers no referential action. */
-    static boolean isApplicable(Catalog catalog, WritePlan.Update update) {
-        int shardKeyColumn = catalog.getTable(update.tableId()).getShardKeyColumn();
-        return update.assignments().stream().anyMatch(assignment -> assignment.column() == shardKeyColumn)
-                && catalog.tables().stream()
-                        .flatMap(table -> table.foreignKeys().stream())
-                        .noneMatch(key -> key.parentTableId() == update.tableId());
-    }
-
     LoopFuture<WriteOutcome> execute(Session session, byte[] parameters) {
-        return delete.computeShardKey(session, parameters)
-                .thenCompose(sourceKey -> moveRows(session, parameters, sourceKey));
-    }
-
-    private LoopFuture<WriteOutcome> moveRows(Session session, byte[] parameters, ByteKey sourceKey) {
-        Transaction transaction = session.transaction();
-        ShardCall deleteCall = delete.createCall(parameters);
-        List<ShardCall> insertCalls = new ArrayList<>();
         session.recordProgress();
-        transaction.enqueue(sourceKey, deleteCall);
-        return session.coordinator()
-                .rows()
-                .flush()
-                .thenCompose(_ -> Futures.forEach(
-                        PackedRows.splitLazily(deleteCall.getResult().packedRows()), row -> {
-                            byte[] insertParameters = Bytes.concat(parameters, row);
-                            return insert.computeShardKey(session, insertParameters)
-                                    .thenCompose(destinationKey -> {
-                                        insertCalls.add(insert.createCall(insertParameters));
-                                        transaction.enqueue(destinationKey, insertCalls.getLast());
-
-                                        return session.coordinator().rows().isQueueFull()
-                                                ? session.coordinator()
-                                                        .rows()
-                                                        .flushChildren(insert.getRemoteParentIds())
-                                                : LoopFuture.DONE;
-                                    });
-                        }))
-                .thenCompose(_ -> session.coordinator().rows().flushChildren(insert.getRemoteParentIds()))
-                .thenApply(_ -> new CombinedOutcome(insertCalls, 0));
+        ShardCall deleteCall = delete.createCall(parameters, /* isPartial= */ false);
+        return delete.computeShardKey(session, parameters)
+                .thenCompose(sourceKey -> {
+                    session.transaction().enqueue(sourceKey, deleteCall);
+                    return session.coordinator().rows().flush();
+                })
+                .thenCompose(_ -> insertRows(session, parameters, deleteCall));
     }
 
-    private static PreparedWrite prepareWrite(Catalog catalog, WritePlan plan) {
-        // Both plans must use one schema version, or the INSERT would omit a new column.
-        return new PreparedWrite(catalog, new Command.Write(plan, null, List.of(), null), 0, _ -> {
-            throw PreparedWrite.createSchemaChangeError();
-        });
+    private LoopFuture<WriteOutcome> insertRows(Session session, byte[] parameters, ShardCall deleteCall) {
+        List<byte[]> updatedRows = PackedRows.splitLazily(deleteCall.getResult().packedRows())
+                .subList(0, Math.toIntExact(deleteCall.countRows()));
+        List<ShardCall> calls = new ArrayList<>();
+        RowCalls statement = new RowCalls(session, insert);
+        return Futures.forEach(
+                        updatedRows,
+                        row -> statement
+                                .enqueueRow(insert, Bytes.concat(parameters, row))
+                                .thenAccept(calls::add))
+                .thenCompose(_ -> statement.finishStatement())
+                .thenCompose(_ -> {
+                    // The deletions, with the updated rows as their after images, say all that the insertions report.
+                    calls.forEach(ShardCall::takeReportedRows);
+                    return delete.enforcer()
+                            .enforceOnCalls(
+                                    session,
+                                    List.of(deleteCall),
+                                    deletions -> Streams.zip(
+                                                    deletions.stream(),
+                                                    updatedRows.stream(),
+                                                    (deletion, row) -> new ReportedChange(
+                                                            deletion.tableId(),
+                                                            deletion.before(),
+                                                            MeteredRows.decodeRow(row, 0, row.length)))
+                                            .toList());
+                })
+                .thenApply(added -> new CombinedOutcome(ImmutableList.copyOf(Iterables.concat(calls, added)), 0));
     }
 }

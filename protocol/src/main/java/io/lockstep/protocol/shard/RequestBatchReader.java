@@ -91,7 +91,21 @@ public final class RequestBatchReader extends BatchReader<Operation> {
                         .mapToObj(_ -> new StatementOptions.OpenPart(
                                 input.readVarInt(), input.readVarLong(), input.readVarInt(), input.readBoolean()))
                         .toList();
+        long ownerId = input.readVarLong();
+        int keyCount = input.readVarInt();
+        List<StatementOptions.DeferredKey> deferredKeys = keyCount == 0
+                ? List.of()
+                : IntStream.range(0, keyCount)
+                        .mapToObj(_ -> new StatementOptions.DeferredKey(input.readVarInt(), input.readString()))
+                        .toList();
         return new StatementOptions(
-                timestamp, timeZone, waitTimeoutMillis, lockTimeoutMillis, sharedLocks, parentParts);
+                timestamp,
+                timeZone,
+                waitTimeoutMillis,
+                lockTimeoutMillis,
+                sharedLocks,
+                parentParts,
+                ownerId,
+                deferredKeys);
     }
 }

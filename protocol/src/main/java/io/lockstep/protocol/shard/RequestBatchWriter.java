@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * kind     {@link Operation.Mode#code}, or {@link #OTHER_OPERATION} for the batch's next operation
  * execute  transaction id, kept statement count + 1, count, shard key*, count, call*, count, plan*, options, [scope]
  * call     flags (1), [plan id (16)], parameters, [rows], [shard key]
- * options  timestamp (8), has time zone (1), [time zone], wait timeout, lock timeout, count, shared lock*, count, parent part*
+ * options  timestamp (8), has time zone (1), [time zone], wait timeout, lock timeout, count, shared lock*, count, parent part*,
+ *          owner id, count, deferred key*
  * scope    in a commit: is present (1), [{@link CommitScope}]
  * </pre>
  */
@@ -142,6 +143,12 @@ final class RequestBatchWriter extends BatchWriter<Operation> {
             output.writeVarLong(parentParts.get(index).transactionId());
             output.writeVarInt(parentParts.get(index).statementCount());
             output.writeBoolean(parentParts.get(index).mayHaveRemovedParents());
+        }
+        output.writeVarLong(options.ownerId());
+        output.writeVarInt(options.deferredKeys().size());
+        for (int index = 0; index < options.deferredKeys().size(); index++) {
+            output.writeVarInt(options.deferredKeys().get(index).tableId());
+            output.writeString(options.deferredKeys().get(index).name());
         }
     }
 

@@ -100,7 +100,8 @@ public final class ShardClient {
         return dispatcher.clientId();
     }
 
-    long allocateTransactionId() {
+    /** Returns a positive number that this client has not returned before. */
+    public long allocateTransactionId() {
         return ++lastTransactionId;
     }
 

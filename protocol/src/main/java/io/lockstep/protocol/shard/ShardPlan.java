@@ -25,7 +25,7 @@ public final class ShardPlan {
     private static final Codec<Definition> CODEC = Codec.of(Definition.class);
 
     /**
-     * A write or a query, with all the schema that it needs.
+     * A write, a query or a constraint statement, with all the schema that it needs.
      *
      * @param tables the result of {@link #listRelatedTables}
      * @param lockedTableIds the tables that the plan locks under a shard key value, in ascending order
@@ -35,7 +35,8 @@ public final class ShardPlan {
             List<Table> tables,
             int[] lockedTableIds,
             @Nullable WritePlan write,
-            @Nullable ScanQuery query) {}
+            @Nullable ScanQuery query,
+            @Nullable ConstraintPlan constraint) {}
 
     private final byte[] encoded;
     private final UUID id;
@@ -57,6 +58,7 @@ public final class ShardPlan {
                 listRelatedTables(catalog, write.tableId()),
                 listLockGroup(catalog, write.tableId()),
                 write,
+                null,
                 null));
     }
 
@@ -64,7 +66,24 @@ public final class ShardPlan {
     public static ShardPlan ofQuery(Catalog catalog, ScanQuery query) {
         int tableId = ((Plan.TableScan) query.scan()).table().id();
         return new ShardPlan(new Definition(
-                catalog.version(), listRelatedTables(catalog, tableId), listLockGroup(catalog, tableId), null, query));
+                catalog.version(),
+                listRelatedTables(catalog, tableId),
+                listLockGroup(catalog, tableId),
+                null,
+                query,
+                null));
+    }
+
+    public static ShardPlan ofConstraint(Catalog catalog, ConstraintPlan constraint) {
+        int[] lockedIds =
+                constraint instanceof ConstraintPlan.IndexEntries entries ? new int[] {entries.indexId()} : new int[0];
+        return new ShardPlan(new Definition(
+                catalog.version(),
+                listRelatedTables(catalog, constraint.tableId()),
+                lockedIds,
+                null,
+                null,
+                constraint));
     }
 
     /** Returns a table, then the tables that reference it directly or indirectly, then the parents of all these. */
@@ -122,7 +141,7 @@ public final class ShardPlan {
         return decode(encoded).tables();
     }
 
-    /** Returns null for a query. */
+    /** Returns null for a query or a constraint statement. */
     public @Nullable WritePlan write() {
         return write;
     }

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param lockTimeoutMillis the limit for acquiring the locks, 0 for none, or {@link #NO_LOCK_WAIT}
  * @param sharedLocks row locks that do not block the request, because its own session holds them without having written
  * @param parentParts transactions of the same client whose changes decide which parents exist, because they commit together with the request
+ * @param ownerId the same for all shard transactions of one SQL transaction, which no {@link Fence} of its own blocks; or 0
+ * @param deferredKeys the foreign keys that writes do not check, because a {@link ConstraintPlan.CheckReferences} follows
  */
 public record StatementOptions(
         long transactionTimestamp,
@@ -20,19 +22,25 @@ public record StatementOptions(
         int waitTimeoutMillis,
         int lockTimeoutMillis,
         @Nullable List<LockId> sharedLocks,
-        List<OpenPart> parentParts) {
+
+        List<OpenPart> parentParts,
+        long ownerId,
+        List<DeferredKey> deferredKeys) {
     public static final int NO_LOCK_WAIT = -1;
+
+    /** The foreign key {@code name} of the table {@code tableId}. */
+    public record DeferredKey(int tableId, String name) {}
 
     /**
      * The first {@code statementCount} statements of an open {@link ShardTransaction}.
      *
-     * @param mayHaveRemovedParents whether they may have removed committed rows before their own transaction added a foreign key to them
+     * @param mayHaveRemovedParents whether they may have removed committed rows that a foreign key references
      */
     public record OpenPart(int shardId, long transactionId, int statementCount, boolean mayHaveRemovedParents) {}
 
     public StatementOptions(
             long transactionTimestamp, @Nullable String timeZone, int waitTimeoutMillis, int lockTimeoutMillis) {
-        this(transactionTimestamp, timeZone, waitTimeoutMillis, lockTimeoutMillis, null, List.of());
+        this(transactionTimestamp, timeZone, waitTimeoutMillis, lockTimeoutMillis, null, List.of(), 0, List.of());
     }
 
     /** Returns whether a committed parent row may be absent for this request. */
@@ -42,17 +50,38 @@ public record StatementOptions(
 
     public StatementOptions withSharedLocks(List<LockId> locks) {
         return new StatementOptions(
-                transactionTimestamp, timeZone, waitTimeoutMillis, lockTimeoutMillis, locks, parentParts);
+                transactionTimestamp,
+                timeZone,
+                waitTimeoutMillis,
+                lockTimeoutMillis,
+                locks,
+                parentParts,
+                ownerId,
+                deferredKeys);
     }
 
     public StatementOptions withParentParts(List<OpenPart> parts) {
         return new StatementOptions(
-                transactionTimestamp, timeZone, waitTimeoutMillis, lockTimeoutMillis, sharedLocks, parts);
+                transactionTimestamp,
+                timeZone,
+                waitTimeoutMillis,
+                lockTimeoutMillis,
+                sharedLocks,
+                parts,
+                ownerId,
+                deferredKeys);
     }
 
     public StatementOptions withLockTimeout(int timeoutMillis) {
         return new StatementOptions(
-                transactionTimestamp, timeZone, waitTimeoutMillis, timeoutMillis, sharedLocks, parentParts);
+                transactionTimestamp,
+                timeZone,
+                waitTimeoutMillis,
+                timeoutMillis,
+                sharedLocks,
+                parentParts,
+                ownerId,
+                deferredKeys);
     }
 
     /** Returns the options of a request that has already waited {@code elapsedMillis} for its locks. */

@@ -2,9 +2,12 @@ package io.lockstep.shard.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.protocol.shard.ConstraintPlan;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardPlan;
+import io.lockstep.sql.plan.GlobalConstraints;
 import io.lockstep.sql.plan.WritePlan;
+import java.util.Map;
 
 /** A {@link ShardPlan} ready to run. {@link #run} may be called from any thread. */
 public final class CompiledPlan {
@@ -22,10 +25,19 @@ public final class CompiledPlan {
         this.definition = definition;
         this.schema = new PlanSchema(definition.catalogVersion(), definition.tables());
         this.lockedTables = new TableSet(definition.lockedTableIds());
-        CompiledTable table = CompiledTable.compileAll(definition.tables());
-        this.runner = definition.write() != null
-                ? new WriteRunner(table, definition.write())
-                : new QueryRunner(table, requireNonNull(definition.query()));
+        WritePlan write = definition.write();
+        CompiledTable table = CompiledTable.compileAll(
+                definition.tables(),
+                write == null
+                        ? Map.of()
+                        : GlobalConstraints.find(definition.tables(), write).tablesById());
+        if (write != null) {
+            this.runner = new WriteRunner(table, write);
+        } else if (definition.constraint() != null) {
+            this.runner = ConstraintRunners.create(table, definition.constraint());
+        } else {
+            this.runner = new QueryRunner(table, requireNonNull(definition.query()));
+        }
     }
 
     public long catalogVersion() {
@@ -37,7 +49,10 @@ public final class CompiledPlan {
     }
 
     public boolean mayAddData() {
-        return definition.write() instanceof WritePlan.Insert || definition.write() instanceof WritePlan.Update;
+        return definition.write() instanceof WritePlan.Insert
+                || definition.write() instanceof WritePlan.Update
+                || (definition.constraint() instanceof ConstraintPlan.IndexEntries entries
+                        && entries.action() == ConstraintPlan.EntryAction.CLAIM);
     }
 
     public PlanSchema schema() {

@@ -10,15 +10,19 @@ import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.packed.PackedExpression;
-import io.lockstep.sql.plan.ImmutableKey;
+import io.lockstep.sql.plan.ConstraintErrors;
+import io.lockstep.sql.plan.GlobalConstraints;
+import io.lockstep.sql.plan.ShardKeyChange;
 import io.lockstep.storage.ByteSlice;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.PackedRow;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A table's definition in the form that statements use. Immutable once {@link #compileAll} returns. */
 final class CompiledTable {
@@ -56,6 +60,11 @@ final class CompiledTable {
             }
         }
 
+        SqlException createMissingParentError(Object[] childRow, ZoneId timeZone) {
+            return ConstraintErrors.createMissingParent(
+                    child.definition, definition, parent.definition, childRow, timeZone);
+        }
+
         private boolean trimsColumn(int position) {
             return definition.ignoresTrailingSpaces(position, child.definition, parent.definition);
         }
@@ -66,11 +75,16 @@ final class CompiledTable {
     private final int[] notNullColumns;
     private final PackedExpression[] checks;
     private final PackedRow missingValues;
+
+    /** The columns whose changes the plan reports to the gateway, or none. */
+    private final int[] reportedColumns;
+
     private final List<LocalIndex> localIndexes = new ArrayList<>();
     private final List<Reference> outgoingReferences = new ArrayList<>();
     private final List<Reference> incomingReferences = new ArrayList<>();
 
-    private CompiledTable(Table definition) {
+    private CompiledTable(Table definition, GlobalConstraints.@Nullable ReportedTable reported) {
+        this.reportedColumns = reported == null ? new int[0] : Ints.toArray(reported.listColumns());
         this.definition = definition;
         this.primaryKey = Ints.toArray(definition.primaryKey());
         this.notNullColumns = IntStream.range(0, definition.columns().size())
@@ -80,13 +94,17 @@ final class CompiledTable {
         this.checks = PackedExpression.compileAll(
                 definition.checks().stream().map(CheckConstraint::condition).toList());
         this.missingValues = PackedRow.of(definition.padRow(new Object[0]));
-        definition.localIndexes().forEach(index -> localIndexes.add(new LocalIndex(this, index)));
+        definition.localIndexes().stream()
+                .filter(index -> !definition.isGlobal(index))
+                .forEach(index -> localIndexes.add(new LocalIndex(this, index)));
     }
 
     /** Compiles {@code definitions}, links the foreign keys among them, and returns the first. */
-    static CompiledTable compileAll(List<Table> definitions) {
+    static CompiledTable compileAll(
+            List<Table> definitions, Map<Integer, GlobalConstraints.ReportedTable> reportedTablesById) {
         Map<Integer, CompiledTable> tables = new LinkedHashMap<>();
-        definitions.forEach(definition -> tables.put(definition.id(), new CompiledTable(definition)));
+        definitions.forEach(definition ->
+                tables.put(definition.id(), new CompiledTable(definition, reportedTablesById.get(definition.id()))));
         for (CompiledTable child : tables.values()) {
             for (ForeignKey key : child.definition.foreignKeys()) {
                 CompiledTable parent = tables.get(key.parentTableId());
@@ -106,6 +124,10 @@ final class CompiledTable {
 
     int[] primaryKey() {
         return primaryKey;
+    }
+
+    int[] reportedColumns() {
+        return reportedColumns;
     }
 
     List<LocalIndex> localIndexes() {
@@ -148,26 +170,10 @@ final class CompiledTable {
         return stored != null;
     }
 
-    /** Like {@link #completeRow}, but reports a reference across shards in preference to a second shard key value. */
-    void completeUpdatedRow(TableRow before, TableRow after, StatementContext context) {
-        computeKey(context.shardId(), after.fields(), primaryKey, after.key());
-        if (!before.key().hasSameBytes(after.key())) {
-            for (Reference reference : incomingReferences) {
-                if (!reference.isLocal()) {
-                    throw ConstraintErrors.createReferencedAcrossShards(reference);
-                }
-            }
-        }
-        checkRow(after, context);
-    }
-
     /** Sets the key of a new row, and checks the row against the single-row constraints and the statement's shard key. */
     void completeRow(TableRow row, StatementContext context) {
         computeKey(context.shardId(), row.fields(), primaryKey, row.key());
-        checkRow(row, context);
-    }
 
-    private void checkRow(TableRow row, StatementContext context) {
         PackedRow fields = row.fields();
         for (int column : notNullColumns) {
             if (fields.isNull(column)) {
@@ -182,7 +188,7 @@ final class CompiledTable {
             }
         }
         if (!context.isUnderShardKey(row.key())) {
-            throw new SqlException(ImmutableKey.SHARD_KEY_CHANGE);
+            throw new SqlException(ShardKeyChange.ERROR);
         }
         context.checkWrittenSize(SizeLimit.KEY, row.key().suffixLength());
     }

@@ -3,6 +3,7 @@ package io.lockstep.shard.execution;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.protocol.shard.Fence;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.protocol.shard.StatementResult;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +45,7 @@ public final class Execution implements RowTask {
     private List<CompiledPlan> plans = List.of();
     private @Nullable WriteSet writeSet;
     private List<WriteSet> joinedWriteSets = List.of();
+    private List<Fence> fences = List.of();
     private long randomSeed;
     private @Nullable RandomGenerator random;
     private int firstStatementIndex;
@@ -88,7 +91,7 @@ public final class Execution implements RowTask {
         joinedWriteSets = writeSets;
     }
 
-    /** Sets whether a parent row may have been removed, before its foreign key existed, by changes that the run does not see. */
+    /** Sets whether a parent row may have been removed by changes that the run does not see, and that no fence of another transaction reveals. */
     public void setMayHaveRemovedParents(boolean isPossible) {
         mayHaveRemovedParents = isPossible;
     }
@@ -99,6 +102,7 @@ public final class Execution implements RowTask {
 
     /** Drops all references to the request. */
     public void clear() {
+        fences = List.of();
         joinedWriteSets = List.of();
         operation = null;
         plans = List.of();
@@ -142,6 +146,7 @@ public final class Execution implements RowTask {
     public boolean run(RowReader source) {
         truncate(0);
         writeSet().startRun(source, memoryAllowanceBytes);
+        fences = List.of();
         resultBytes = 0;
         try {
             runStatements(requireNonNull(operation));
@@ -174,7 +179,7 @@ public final class Execution implements RowTask {
             plans.get(index).run(call, context);
             results.add(context.takeResult());
         }
-        if (request.mode() == Operation.Mode.COMMIT) {
+        if (commits()) {
             checkState(!writeSet().hasOpenStatement(), "commit within a statement");
             if (!joinedWriteSets.isEmpty()) {
                 writeSet().startStatement();
@@ -215,6 +220,19 @@ public final class Execution implements RowTask {
     /** Returns the parent rows on other shards that the successful statements need, in statement order. */
     public RemoteReferences remoteReferences() {
         return remoteReferences;
+    }
+
+    /** Returns the fences that the statements request. */
+    public List<Fence> getFences() {
+        return fences;
+    }
+
+    void addFence(Fence fence) {
+        fences = Stream.concat(fences.stream(), Stream.of(fence)).toList();
+    }
+
+    boolean commits() {
+        return requireNonNull(operation).mode() == Operation.Mode.COMMIT;
     }
 
     void addResultBytes(int byteCount) {

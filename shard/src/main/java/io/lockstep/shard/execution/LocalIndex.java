@@ -9,6 +9,7 @@ import io.lockstep.shard.change.ChangeBuffer;
 import io.lockstep.shard.change.RowKey;
 import io.lockstep.shard.change.StorageKeys;
 import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.plan.ConstraintErrors;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.storage.ByteSlice;
 import io.lockstep.storage.KeyCodec;

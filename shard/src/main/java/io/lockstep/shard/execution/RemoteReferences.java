@@ -1,6 +1,7 @@
 package io.lockstep.shard.execution;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Shorts;
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.shard.change.RowKey;
@@ -9,16 +10,20 @@ import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.ByteSlice;
 import io.lockstep.storage.RowCodec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
- * The rows on other shards that must exist, and whose insertion a cut must cover, before a transaction commits. They are
- * in statement order.
+ * The parent rows under other shard key values that must exist before a transaction commits. They are in statement order.
  */
 public final class RemoteReferences {
     /** The id and the revision of the referencing table. */
     public static final int CACHE_KEY_PREFIX_BYTES = 2 * Integer.BYTES;
+
+    /** Where the parent's primary key starts in a cache key. */
+    public static final int PRIMARY_KEY_OFFSET = CACHE_KEY_PREFIX_BYTES + StorageKeys.TABLE_PREFIX_BYTES;
 
     private static final int MAX_REUSED_KEY_BYTES = 4 << 10;
 
@@ -30,6 +35,7 @@ public final class RemoteReferences {
     private final IntArrayList offsets = IntArrayList.of(0);
 
     private final IntArrayList statementIndexes = new IntArrayList();
+    private final BitSet foundIndexes = new BitSet();
     private final DeferredActions checks = new DeferredActions();
 
     RemoteReferences(StatementContext context) {
@@ -44,6 +50,21 @@ public final class RemoteReferences {
     public ByteSlice getCacheKey(int index) {
         return cacheKey.wrap(
                 cacheKeys.array(), offsets.getInt(index), offsets.getInt(index + 1) - offsets.getInt(index));
+    }
+
+    /** Returns the storage id of the parent table in a {@linkplain #getCacheKey cache key}. */
+    public static int getStorageId(ByteSlice key) {
+        return ByteBuffer.wrap(key.array()).getInt(key.offset() + PRIMARY_KEY_OFFSET - Integer.BYTES);
+    }
+
+    public int getShardId(int index) {
+        int offset = offsets.getInt(index) + CACHE_KEY_PREFIX_BYTES;
+        return Shorts.fromBytes(cacheKeys.array()[offset], cacheKeys.array()[offset + 1]) & 0xFFFF;
+    }
+
+    /** Returns whether the run has found the row on its own shard, although without a lock. */
+    public boolean isFound(int index) {
+        return foundIndexes.get(index);
     }
 
     public RemoteReference copyReference(int index) {
@@ -62,12 +83,17 @@ public final class RemoteReferences {
                 StorageKeys.getShardId(storageKey),
                 new ByteKey(storageKey),
                 key,
-                () -> ConstraintErrors.createMissingParent(reference, childKey, timeZone)
-                        .error());
+                () -> reference.createMissingParentError(childKey, timeZone).error());
     }
 
     /** Adds the parent of the row at {@code childPosition} of the write set. */
-    void add(int statementIndex, CompiledTable.Reference reference, long childPosition, RowKey parentKey) {
+    void add(
+            int statementIndex,
+            CompiledTable.Reference reference,
+            long childPosition,
+            RowKey parentKey,
+            boolean isFound) {
+        foundIndexes.set(size(), isFound);
         cacheKeys.writeInt(reference.child().definition().id());
         cacheKeys.writeInt(reference.child().definition().revision());
         cacheKeys.writeBytes(parentKey.array(), 0, parentKey.length());
@@ -89,6 +115,7 @@ public final class RemoteReferences {
             cacheKeys.setSize(offsets.getInt(keptCount));
             offsets.size(keptCount + 1);
             statementIndexes.size(keptCount);
+
             checks.truncate(keptCount);
         }
     }

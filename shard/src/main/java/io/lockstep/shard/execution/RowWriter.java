@@ -3,12 +3,17 @@ package io.lockstep.shard.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.shard.RowChangeCursor;
+import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.shard.change.RowKey;
 import io.lockstep.shard.execution.CompiledTable.Reference;
 import io.lockstep.shard.execution.DeferredActions.Kind;
 import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.plan.ConstraintErrors;
+import io.lockstep.storage.ByteSlice;
 import io.lockstep.storage.PackedRow;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -44,20 +49,73 @@ final class RowWriter {
             }
             updateIndexes(table, before, after);
             if (before != null) {
-                removeKey(table, before, false);
+                addParentActions(table, false, execution.writeSet().put(before.key(), before.stored(), null));
             }
             position = execution.writeSet().put(after.key(), null, after.stored());
         }
         for (Reference reference : table.outgoingReferences()) {
-            if (needsParent(reference, before, after)) {
+            if (needsParent(reference, before, after) && !isDeferred(reference)) {
                 getActions().add(Kind.REQUIRE_PARENT, reference, position);
             }
         }
+        context.reportChange(table, before, after);
     }
 
-    void delete(CompiledTable table, TableRow row) {
+    /** See {@link io.lockstep.sql.plan.WritePlan.Delete#isMove}. */
+    void delete(CompiledTable table, TableRow row, boolean isMove) {
         updateIndexes(table, row, null);
-        removeKey(table, row, true);
+        long position = execution.writeSet().put(row.key(), row.stored(), null);
+        if (!isMove) {
+            addParentActions(table, true, position);
+        }
+        context.reportChange(table, row, null);
+    }
+
+    /** Checks {@code reference} for each existing row to which a write of the transaction has given its values. */
+    void checkWrittenChildren(Reference reference) {
+        WriteSet writeSet = execution.writeSet();
+        CompiledTable child = reference.child();
+        TableRow before = context.existingRow;
+        TableRow after = context.updatedRow;
+        LongSet checkedPositions = new LongOpenHashSet();
+        writeSet.forEachWrite(child.definition().storageId(), change -> {
+            ByteSlice afterImage = change.getAfter(after.stored());
+            if (afterImage == null) {
+                return;
+            }
+            child.loadRow(afterImage, after, context);
+            ByteSlice beforeImage = change.getBefore(before.stored());
+            if (beforeImage != null) {
+                child.loadRow(beforeImage, before, context);
+            }
+            if (needsParent(reference, beforeImage == null ? null : before, after)) {
+                after.key().setToChange(context.shardId(), change);
+                long position = writeSet.findChange(after.key());
+                if (checkedPositions.add(position) && hasParentKey(reference, position)) {
+                    checkParent(reference, position);
+                }
+            }
+        });
+    }
+
+    /** A row that is older than a column of the key has been checked with the new constraint. */
+    private boolean hasParentKey(Reference reference, long position) {
+        RowChangeCursor change = execution.writeSet().readChange(position);
+        if (!change.hasAfter()) {
+            return false;
+        }
+        PackedRow row = context.relatedRow.fields().wrap(change.bytes(), change.afterOffset(), change.afterLength());
+        return Arrays.stream(reference.columns()).allMatch(column -> column < row.fieldCount() && !row.isNull(column));
+    }
+
+    private boolean isDeferred(Reference reference) {
+        return reference.definition().isDeferrable()
+                && execution
+                        .options()
+                        .deferredKeys()
+                        .contains(new StatementOptions.DeferredKey(
+                                reference.child().definition().id(),
+                                reference.definition().name()));
     }
 
     /** Ends a call that is not the statement's last. Only the children whose parent may still follow, here or on another shard, stay unchecked. */
@@ -67,7 +125,7 @@ final class RowWriter {
                 actions.countBefore(execution.writeSet().getPartStart()),
                 index -> actions.getKind(index) == Kind.REQUIRE_PARENT
                         && actions.getReference(index).isLocal()
-                        && !isParentMissing(index));
+                        && !isParentMissing(actions.getReference(index), actions.getPosition(index)));
         execution.writeSet().suspendStatement();
     }
 
@@ -86,10 +144,15 @@ final class RowWriter {
             }
         }
         for (int index = startIndex; index < actions.size(); index++) {
-            if (actions.getKind(index) == Kind.REQUIRE_PARENT && isParentMissing(index)) {
-                throw ConstraintErrors.createMissingParent(
-                        actions.getReference(index), context.relatedRow.fields().decodeFields(), context.getTimeZone());
+            if (actions.getKind(index) == Kind.REQUIRE_PARENT) {
+                checkParent(actions.getReference(index), actions.getPosition(index));
             }
+        }
+    }
+
+    private void checkParent(Reference reference, long childPosition) {
+        if (isParentMissing(reference, childPosition)) {
+            throw reference.createMissingParentError(context.relatedRow.fields().decodeFields(), context.getTimeZone());
         }
     }
 
@@ -104,14 +167,19 @@ final class RowWriter {
         }
     }
 
-    private void removeKey(CompiledTable table, TableRow row, boolean isDeletion) {
-        long position = execution.writeSet().put(row.key(), row.stored(), null);
+    /** Follows the removal of a key, at {@code position} of the write set. */
+    private void addParentActions(CompiledTable table, boolean isDeletion, long position) {
         for (Reference reference : table.incomingReferences()) {
-            if (!reference.isLocal()) {
-                throw ConstraintErrors.createReferencedAcrossShards(reference);
+            ForeignKey key = reference.definition();
+            if (key.isActionRunByShard(reference.child().definition(), isDeletion)) {
+                getActions()
+                        .add(
+                                key.getAction(isDeletion).changesChildren()
+                                        ? Kind.DELETE_CHILDREN
+                                        : Kind.FORBID_CHILDREN,
+                                reference,
+                                position);
             }
-            boolean cascades = isDeletion && reference.definition().onDelete() == ForeignKey.DeleteAction.CASCADE;
-            getActions().add(cascades ? Kind.DELETE_CHILDREN : Kind.FORBID_CHILDREN, reference, position);
         }
     }
 
@@ -130,9 +198,7 @@ final class RowWriter {
      * Loads the child into the context's {@code relatedRow}, and returns whether its parent is certainly missing.
      * If this shard cannot tell, the shard of the parent is asked after the request has run.
      */
-    private boolean isParentMissing(int actionIndex) {
-        Reference reference = getActions().getReference(actionIndex);
-        long position = getActions().getPosition(actionIndex);
+    private boolean isParentMissing(Reference reference, long position) {
         RowChangeCursor change = execution.writeSet().readChange(position);
         PackedRow child = context.relatedRow.fields().wrap(change.bytes(), change.afterOffset(), change.afterLength());
 
@@ -144,12 +210,10 @@ final class RowWriter {
         }
         // No lock covers this parent, so a prepare entry or another part of this transaction may have inserted it, or
         // deleted it before the foreign key existed.
-        if (parentShardId == context.shardId()
+        boolean isFound = parentShardId == context.shardId()
                 && !execution.mayHaveRemovedParents()
-                && context.rows().contains(parentKey)) {
-            return false;
-        }
-        execution.remoteReferences().add(execution.results().size(), reference, position, parentKey);
+                && context.rows().contains(parentKey);
+        execution.remoteReferences().add(execution.results().size(), reference, position, parentKey, isFound);
         return false;
     }
 
@@ -157,7 +221,8 @@ final class RowWriter {
         Reference reference = getActions().getReference(actionIndex);
         RowCollector children = new RowCollector(context);
         scanChildren(reference, loadRemovedParent(actionIndex), children::add);
-        children.forEachRow(reference.child(), _ -> delete(reference.child(), context.existingRow));
+        children.forEachRow(
+                reference.child(), _ -> delete(reference.child(), context.existingRow, /* isMove= */ false));
     }
 
     private void checkHasNoChildren(int actionIndex) {
@@ -166,7 +231,11 @@ final class RowWriter {
         if (reference.definition().restrictsUpdate() || context.rows().get(parent.key()) == null) {
             scanChildren(reference, parent, _ -> {
                 throw ConstraintErrors.createStillReferenced(
-                        reference, parent.fields().decodeFields(), context.getTimeZone());
+                        reference.child().definition(),
+                        reference.definition(),
+                        reference.parent().definition(),
+                        parent.fields().decodeFields(),
+                        context.getTimeZone());
             });
         }
     }

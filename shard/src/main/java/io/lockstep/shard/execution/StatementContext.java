@@ -3,6 +3,7 @@ package io.lockstep.shard.execution;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Bytes;
+import io.lockstep.protocol.shard.ReportedChange;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.work.WorkMeter;
@@ -11,7 +12,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.packed.PackedContext;
 import io.lockstep.sql.packed.PackedExpression;
-import io.lockstep.sql.plan.ImmutableKey;
+import io.lockstep.sql.plan.ShardKeyChange;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.PackedRow;
 import io.lockstep.storage.PackedRows;
@@ -63,6 +64,7 @@ final class StatementContext extends PackedContext {
     private final Execution execution;
     private final ByteWriter shardKeyBuffer = new ByteWriter();
     private final ByteWriter resultRows = new ByteWriter();
+    private final ByteWriter reportedRows = new ByteWriter(0);
     private final List<byte[]> resultChunks = new ArrayList<>();
     private byte[] shardKey = NO_BYTES;
     private long rowCount;
@@ -116,7 +118,7 @@ final class StatementContext extends PackedContext {
             return;
         }
         if (value.evaluate(NO_ROW, this) != null) {
-            throw new SqlException(ImmutableKey.SHARD_KEY_CHANGE);
+            throw new SqlException(ShardKeyChange.ERROR);
         }
         // A null matches no row and violates NOT NULL, under any shard key.
         selectFirstShardKey();
@@ -182,8 +184,43 @@ final class StatementContext extends PackedContext {
         }
     }
 
+    void addResultRow(@Nullable Object... values) {
+        int rowOffset = resultRows.size();
+        PackedRows.append(resultRows, values);
+        execution.addResultBytes(resultRows.size() - rowOffset);
+    }
+
+    /** Adds the change of a row to the result, if it affects a constraint that the gateway enforces. See {@link ReportedChange}. */
+    void reportChange(CompiledTable table, @Nullable TableRow before, @Nullable TableRow after) {
+        int[] columns = table.reportedColumns();
+        if (columns.length == 0
+                || (before != null
+                        && after != null
+                        && Arrays.stream(columns)
+                                .allMatch(
+                                        column -> after.fields().isFieldIdentical(column, before.fields(), column)))) {
+            return;
+        }
+        checkState(
+                !execution.commits(),
+                "a request commits a change of table %s before its constraints are enforced",
+                table.definition().name());
+        int rowOffset = reportedRows.size();
+        ReportedChange.write(
+                reportedRows,
+                table.definition().id(),
+                columns,
+                before == null ? null : before.fields(),
+                after == null ? null : after.fields());
+        execution.addResultBytes(reportedRows.size() - rowOffset);
+    }
+
     /** Returns the result of the statement, and starts an empty one. */
     StatementResult takeResult() {
+        if (reportedRows.size() > 0) {
+            resultRows.writeBytes(reportedRows.array(), 0, reportedRows.size());
+            reportedRows.resetAndTrim();
+        }
         byte[] packedRows = resultRows.size() == 0 ? NO_BYTES : resultRows.takeBytes();
         if (!resultChunks.isEmpty()) {
             resultChunks.add(packedRows);
@@ -208,6 +245,7 @@ final class StatementContext extends PackedContext {
         scratchKey.clear();
         shardKeyBuffer.resetAndTrim();
         resultRows.resetAndTrim();
+        reportedRows.resetAndTrim();
         resultChunks.clear();
         setShardKey(NO_BYTES);
         rowCount = 0;

@@ -136,7 +136,7 @@ final class WriteRunner implements CompiledPlan.Runner {
 
     private Consumer<StatementContext> compileDelete(WritePlan.Delete delete) {
         return compileSearch(delete.filter(), context -> {
-            context.execution().rowWriter().delete(table, context.existingRow);
+            context.execution().rowWriter().delete(table, context.existingRow, delete.isMove());
             reportRow(context.existingRow, context);
         });
     }
@@ -148,7 +148,7 @@ final class WriteRunner implements CompiledPlan.Runner {
 
     private void updateExistingRow(RowBuilder builder, PackedRow input, StatementContext context) {
         builder.buildRow(input, context, context.updatedRow);
-        table.completeUpdatedRow(context.existingRow, context.updatedRow, context);
+        table.completeRow(context.updatedRow, context);
         writeRow(context.existingRow, context.updatedRow, context);
     }
 

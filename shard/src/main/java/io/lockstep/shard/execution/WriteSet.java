@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -206,6 +207,18 @@ public final class WriteSet implements RowReader {
         }
     }
 
+    /** Visits the writes of the rows of one table. {@code visitor} may read, but not write. */
+    void forEachWrite(int storageId, Consumer<RowChangeCursor> visitor) {
+        RowChangeCursor write = new RowChangeCursor();
+        for (int index = 0; index < positions.size(); index++) {
+            changes.readChange(positions.getLong(index), write);
+            WorkMeter.chargeWork(ChangeBuffer.SORT_UNITS_PER_CHANGE + write.changeLength());
+            if (write.storageId() == storageId && !write.isIndexEntry()) {
+                visitor.accept(write);
+            }
+        }
+    }
+
     /** Returns what one write counts against {@link #MAX_BYTES}. */
     static int computeSizeBytes(RowKey key, @Nullable ByteSlice current, @Nullable ByteSlice value) {
         return CHANGE_OVERHEAD_BYTES
@@ -256,7 +269,8 @@ public final class WriteSet implements RowReader {
         }
     }
 
-    private long findChange(RowKey key) {
+    /** Returns the position of the last write of {@code key}. */
+    long findChange(RowKey key) {
         return changes.find(key, changes.getEndPosition(), change);
     }
 

@@ -1,11 +1,19 @@
 package io.lockstep.shard.leader;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.shard.change.StorageKeys;
 import io.lockstep.shard.execution.RemoteReferences;
 import io.lockstep.storage.ByteSlice;
 import io.lockstep.storage.KeyCodec;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * An exact, bounded set of {@linkplain RemoteReferences#getCacheKey cache keys}. Keys that differ only in their shard and
@@ -13,9 +21,17 @@ import java.util.Arrays;
  */
 final class CoveredKeySet {
     private static final int BITMAP_BYTES = 256 / Byte.SIZE;
+    private static final int MAX_PREFIX_COUNT = 1 << 16;
 
     /** A value is the last byte of the only key, or a bitmap of the last bytes. */
-    private final ByteCache groups;
+    private ByteCache groups;
+
+    private final long maxBytes;
+
+    /** By the storage id of a parent table, the prefixes with which its keys have been added. */
+    private final SetMultimap<Integer, Long> prefixesByStorageId = LinkedHashMultimap.create();
+
+    private long removalCount;
 
     private final ByteWriter groupKeyBytes = new ByteWriter();
     private final ByteSlice groupKey = new ByteSlice();
@@ -23,12 +39,55 @@ final class CoveredKeySet {
     private final ByteSlice value = new ByteSlice();
 
     CoveredKeySet(long maxBytes) {
+        this.maxBytes = maxBytes;
         groups = new ByteCache(maxBytes);
     }
 
     /** Returns a number that grows whenever the set begins to evict keys. */
     int getEvictionCount() {
         return groups.generationCount();
+    }
+
+    /** Returns a number that grows with each removal. An answer that was requested at another number may be outdated. */
+    long getRemovalCount() {
+        return removalCount;
+    }
+
+    void clear() {
+        removalCount++;
+        groups = new ByteCache(maxBytes);
+        prefixesByStorageId.clear();
+    }
+
+    /** Removes rows of the parent table {@code storageId}, for every referencing table. */
+    void removeKeys(int storageId, List<byte[]> primaryKeys) {
+        removalCount++;
+        for (long prefix : prefixesByStorageId.get(storageId)) {
+            for (byte[] primaryKey : primaryKeys) {
+                remove(new ByteSlice()
+                        .wrap(Bytes.concat(Longs.toByteArray(prefix), StorageKeys.forRow(0, storageId, primaryKey))));
+            }
+        }
+    }
+
+    boolean hasTable(int storageId) {
+        return prefixesByStorageId.containsKey(storageId);
+    }
+
+    private void remove(ByteSlice key) {
+        if (!contains(key)) {
+            return;
+        }
+        int hash = selectGroup(key);
+        ByteSlice group = requireNonNull(groups.get(hash, groupKey));
+        if (group.length() == 1) {
+            groups.put(hash, groupKey, null);
+            return;
+        }
+        System.arraycopy(group.array(), group.offset(), valueBytes, 0, BITMAP_BYTES);
+        int lastByte = getLastByte(key);
+        valueBytes[lastByte / Byte.SIZE] &= (byte) ~(1 << lastByte % Byte.SIZE);
+        groups.put(hash, groupKey, value.wrap(valueBytes));
     }
 
     boolean contains(ByteSlice key) {
@@ -47,6 +106,12 @@ final class CoveredKeySet {
         int lastByte = getLastByte(key);
         ByteSlice group = groups.get(hash, groupKey);
         if (group == null) {
+            if (prefixesByStorageId.size() == MAX_PREFIX_COUNT) {
+                clear();
+            }
+            prefixesByStorageId.put(
+                    RemoteReferences.getStorageId(key),
+                    ByteBuffer.wrap(key.array()).getLong(key.offset()));
             valueBytes[0] = (byte) lastByte;
             groups.put(hash, groupKey, value.wrap(valueBytes, 0, 1));
             return;

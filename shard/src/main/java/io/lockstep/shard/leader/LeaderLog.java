@@ -169,6 +169,8 @@ final class LeaderLog {
         if (closed || !request.admitted) {
             memory.release();
         } else {
+            // A request that has waited for a fence runs again.
+            onAnswered(request);
             resultMemory.put(request, memory);
         }
     }

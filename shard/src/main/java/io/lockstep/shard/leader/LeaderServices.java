@@ -1,6 +1,7 @@
 package io.lockstep.shard.leader;
 
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.shard.Fence;
 import io.lockstep.protocol.shard.ResponseSender;
 import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.replication.ReplicatedGroup;
@@ -122,6 +123,16 @@ public final class LeaderServices {
             keyFilter = new KeyFilter(memoryBytes / 6);
             fullFilterCount++;
         }
+    }
+
+    /** Follows the end of {@code fences} in the log of any replica of this lane, which may lead later. */
+    public void forgetParentKeys(List<Fence> fences) {
+        references.forgetKeys(fences);
+    }
+
+    /** Follows a snapshot that has skipped the end of a fence. */
+    public void forgetAllParentKeys() {
+        references.forgetAllKeys();
     }
 
     /** Returns a reservation for the open prepare entries of one replica, leader or not. */

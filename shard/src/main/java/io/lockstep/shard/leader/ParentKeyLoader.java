@@ -5,7 +5,6 @@ import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.shard.change.StorageKeys;
 import io.lockstep.shard.execution.RemoteReference;
 import io.lockstep.shard.execution.RemoteReferences;
 import io.lockstep.storage.ByteKey;
@@ -26,8 +25,7 @@ final class ParentKeyLoader {
     private static final int MISSES_PER_PAGE = 8;
     private static final int MAX_PAGES_IN_FLIGHT = 4;
     private static final int MAX_CURSOR_COUNT = 8192;
-    private static final int CURSOR_KEY_BYTES =
-            RemoteReferences.CACHE_KEY_PREFIX_BYTES + StorageKeys.TABLE_PREFIX_BYTES;
+    private static final int CURSOR_KEY_BYTES = RemoteReferences.PRIMARY_KEY_OFFSET;
 
     /** Runs a task once a cut covers a position. */
     interface CoverageWaiter {
@@ -78,6 +76,12 @@ final class ParentKeyLoader {
         scheduleIfDue(cursor);
     }
 
+    /** Makes later misses load each table from its start. */
+    void resetCursors() {
+        cursors.clear();
+        dueCursors.clear();
+    }
+
     private void scheduleIfDue(Cursor cursor) {
         if (!cursor.isLoading
                 && cursor.missCount >= MISSES_PER_PAGE
@@ -97,9 +101,16 @@ final class ParentKeyLoader {
         byte[] tablePrefix =
                 Arrays.copyOfRange(cursor.cacheKeyPrefix, RemoteReferences.CACHE_KEY_PREFIX_BYTES, CURSOR_KEY_BYTES);
         var request = new Operation.ListKeys(cursor.catalogVersion, Bytes.concat(tablePrefix, cursor.nextPrimaryKey));
+        long removalCount = keys.getRemovalCount();
         client.submit(cursor.shardId, request, result -> {
             if (result.error() == null) {
-                coverage.awaitCoverage(cursor.shardId, result.index(), () -> addPage(cursor, result));
+                coverage.awaitCoverage(cursor.shardId, result.index(), () -> {
+                    if (keys.getRemovalCount() == removalCount) {
+                        addPage(cursor, result);
+                    } else {
+                        finishPage(cursor, /* hasAddedKeys= */ false);
+                    }
+                });
             } else {
                 finishPage(cursor, /* hasAddedKeys= */ false);
             }

@@ -43,12 +43,19 @@ final class PrepareManager {
     private final AppliedState state;
     private final LeaderLog log;
     private final LockTable locks;
+    private final ReferenceLocks referenceLocks;
     private final SequencedMap<Long, PreparedTransaction> preparesByIndex = new LinkedHashMap<>();
 
     /** Present from a prepare until a tick without any. */
     private @Nullable Cancellable cutListener;
 
-    PrepareManager(LeaderServices services, AppliedState state, LeaderLog log, LockTable locks) {
+    PrepareManager(
+            LeaderServices services,
+            AppliedState state,
+            LeaderLog log,
+            LockTable locks,
+            ReferenceLocks referenceLocks) {
+        this.referenceLocks = referenceLocks;
         this.shardId = state.shardId();
         this.services = services;
         this.state = state;
@@ -63,6 +70,8 @@ final class PrepareManager {
             List<LockId> ownerIds = heldLocks.stream()
                     .<LockId>map(PrepareRecord.HeldLocks::ownerId)
                     .toList();
+            referenceLocks.restorePrepare(
+                    heldLocks.getFirst().ownerId(), entry.record().fences());
             addPrepare(
                     entry.index(),
                     entry.record(),
@@ -92,7 +101,12 @@ final class PrepareManager {
                         claim.heldTables.copyIds()))
                 .toList();
         return new PrepareRecord(
-                globalId, cut.getHistoryNumber(), cut.index(globalId.homeShardId()), log.catalogVersion(), heldLocks);
+                globalId,
+                cut.getHistoryNumber(),
+                cut.index(globalId.homeShardId()),
+                log.catalogVersion(),
+                heldLocks,
+                referenceLocks.listFences(claims.stream().map(claim -> claim.ownerId)));
     }
 
     /** Takes ownership of {@code claims}. */
@@ -255,6 +269,7 @@ final class PrepareManager {
         log.proposeResolve(prepare.index, isCommitted);
         // The reads go first, because the next holder of the locks may prepare again.
         List.copyOf(prepare.resolutionWaiters).forEach(waiter -> waiter.complete(isCommitted));
+        prepare.claims.forEach(claim -> referenceLocks.release(claim.ownerId));
         prepare.claims.forEach(locks::release);
     }
 }

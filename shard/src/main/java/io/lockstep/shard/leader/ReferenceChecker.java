@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.Fence;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.shard.ShardResult;
@@ -25,13 +26,15 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that referenced rows on other shards exist, and waits until a cut covers their insertion. Such rows are never
- * deleted while their foreign key exists, so a positive answer is cached for one revision of the referencing table.
+ * Checks that referenced rows on other shards exist, and waits until a cut covers their insertion. Such a row is
+ * removed only under a {@link Fence} on every shard. So a positive answer is cached for one revision of the referencing table, until
+ * any replica of the lane sees such a fence end.
  */
 final class ReferenceChecker {
 
@@ -59,11 +62,41 @@ final class ReferenceChecker {
         this.requestCounter = metrics.counter("lockstep.shard.reference.requests");
     }
 
-    /** Returns those of {@code references} that are not cached, and need a {@link #check}. */
-    List<RemoteReference> listUnknown(RemoteReferences references) {
+    void forgetKeys(List<Fence> fences) {
+        for (Fence fence : fences) {
+            if (fence.primaryKeys() == null && coveredKeys.hasTable(fence.storageId())) {
+                forgetAllKeys();
+            } else {
+                coveredKeys.removeKeys(fence.storageId(), Objects.requireNonNullElse(fence.primaryKeys(), List.of()));
+            }
+        }
+    }
+
+    void forgetAllKeys() {
+        coveredKeys.clear();
+        loader.resetCursors();
+    }
+
+    /** Returns a number that grows whenever a fence ends, after which rows that were found before may be missing. */
+    long getRemovalCount() {
+        return coveredKeys.getRemovalCount();
+    }
+
+    /**
+     * Returns those of {@code references} that need a {@link #check}. The cache does not apply to the asking shard's own rows,
+     * because the only shard of a cluster logs no fence.
+     *
+     * @param runRemovalCount the result of {@link #getRemovalCount} before the statements ran
+     */
+    List<RemoteReference> listUnknown(
+            RemoteReferences references, int shardId, long runRemovalCount, StatementOptions options) {
+        boolean mayHaveRemovedParents = options.mayHaveRemovedParents();
         List<RemoteReference> unknown = null;
         for (int index = 0; index < references.size(); index++) {
-            if (!coveredKeys.contains(references.getCacheKey(index))) {
+            boolean isKnown = references.getShardId(index) == shardId
+                    ? references.isFound(index) && runRemovalCount == getRemovalCount()
+                    : coveredKeys.contains(references.getCacheKey(index));
+            if (!isKnown || mayHaveRemovedParents) {
                 unknown = unknown != null ? unknown : new ArrayList<>();
                 unknown.add(references.copyReference(index));
             }
@@ -74,7 +107,7 @@ final class ReferenceChecker {
     /** Asks the shards of {@code references}, and later calls {@code callback} once. */
     void check(List<RemoteReference> references, long catalogVersion, StatementOptions options, Callback callback) {
         requestCounter.increment();
-        // A page of committed keys would include those that the transaction has removed.
+        // These checks are not misses of the cache.
         boolean loadsKeys = !options.mayHaveRemovedParents();
         new Check(references, catalogVersion, loadsKeys, callback).start(options.waitTimeoutMillis());
     }
@@ -109,6 +142,7 @@ final class ReferenceChecker {
         private final long catalogVersion;
         private final boolean loadsKeys;
         private final Callback callback;
+        private final long removalCount = getRemovalCount();
         private final Map<Integer, Set<ByteKey>> unansweredKeysByShard = new TreeMap<>();
         private final Map<Integer, Long> requiredIndexByShard = new TreeMap<>();
         private final Set<ByteKey> missingKeys = new HashSet<>();
@@ -166,7 +200,9 @@ final class ReferenceChecker {
             requiredIndexByShard.entrySet().removeIf(required -> cut.covers(required.getKey(), required.getValue()));
             if (requiredIndexByShard.isEmpty()) {
                 for (RemoteReference reference : references) {
-                    coveredKeys.add(new ByteSlice().wrap(reference.cacheKey()));
+                    if (removalCount == getRemovalCount()) {
+                        coveredKeys.add(new ByteSlice().wrap(reference.cacheKey()));
+                    }
                     if (loadsKeys) {
                         loader.recordMiss(reference, catalogVersion);
                     }

@@ -55,8 +55,10 @@ public final class ShardLeader {
         this.log = new LeaderLog(services, group, state);
         this.insertions = new UncoveredInsertions(services, group, state, log);
         LockTable locks = new LockTable();
-        this.prepares = new PrepareManager(services, state, log, locks);
-        this.transactions = new TransactionManager(state.shardId(), services, log, locks, prepares, this::respond);
+        ReferenceLocks referenceLocks = new ReferenceLocks(services.references::forgetKeys);
+        this.prepares = new PrepareManager(services, state, log, locks, referenceLocks);
+        this.transactions =
+                new TransactionManager(state.shardId(), services, log, locks, referenceLocks, prepares, this::respond);
         this.inDoubtReads = new InDoubtReads(state.shardId(), prepares);
         this.uncommittedParents = new UncommittedParents(state.shardId(), services, log, transactions);
         this.outcomeQueries = new OutcomeQueries(services.loop, group, state, log, transactions);
@@ -279,7 +281,7 @@ public final class ShardLeader {
     }
 
     private void findRows(ActiveRequest request, Operation.FindRows find) {
-        // From that version on, this shard refuses to delete the rows.
+        // From that version on, the rows are removed only under a fence.
         log.advanceCatalog(find.catalogVersion());
         boolean[] exists = new boolean[find.storageKeys().size()];
         RowTask task = source -> testExistence(source, find.storageKeys(), exists);
@@ -325,15 +327,7 @@ public final class ShardLeader {
             key.setToStorageKey(new ByteSlice().wrap(find.storageKeys().get(index)));
             rows.add(new Object[] {exists[index] ? insertions.getInsertionIndex(key) : null});
         }
-        List<StatementResult> results = List.of(StatementResult.ofRows(rows));
-        long appliedIndex = state.appliedIndex();
-        if (state.catalogVersion() >= find.catalogVersion()
-                && rows.stream().allMatch(row -> row[0] instanceof Long index && index <= appliedIndex)) {
-            // Committed rows that cannot be deleted exist under any later leader too.
-            respond(request, new ShardResult(state.shardId(), appliedIndex, false, results, null));
-        } else {
-            confirmAndRespond(request, results);
-        }
+        confirmAndRespond(request, List.of(StatementResult.ofRows(rows)));
     }
 
     private void confirmAndRespond(ActiveRequest request, List<StatementResult> results) {

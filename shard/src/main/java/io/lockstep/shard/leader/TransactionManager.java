@@ -47,6 +47,7 @@ final class TransactionManager {
     private final TransactionStep.Context stepContext;
     private final BiConsumer<ActiveRequest, ShardResult> responder;
     private final LockTable locks;
+    private final ReferenceLocks referenceLocks;
     private final Map<GlobalTransactionId, Transaction> undecidedTransactions = new HashMap<>();
     private final Map<LockId.Rows, Transaction> openTransactions = new LinkedHashMap<>();
 
@@ -60,12 +61,15 @@ final class TransactionManager {
             LeaderServices services,
             LeaderLog log,
             LockTable locks,
+            ReferenceLocks referenceLocks,
             PrepareManager prepares,
             BiConsumer<ActiveRequest, ShardResult> responder) {
         this.shardId = shardId;
         this.services = services;
         this.locks = locks;
-        this.stepContext = new TransactionStep.Context(shardId, services, log, locks, this, prepares, responder);
+        this.referenceLocks = referenceLocks;
+        this.stepContext =
+                new TransactionStep.Context(shardId, services, log, locks, referenceLocks, this, prepares, responder);
         this.responder = responder;
         this.nextDrainNanos = services.loop.nowNanos();
     }
@@ -229,7 +233,9 @@ final class TransactionManager {
                 continue;
             }
             if (++transaction.ticksSinceRenewal
-                    > (transaction.globalId != null || locks.isContended(transaction.getClaim())
+                    > (transaction.globalId != null
+                                    || locks.isContended(transaction.getClaim())
+                                    || referenceLocks.isContended(transaction.id)
                             ? CONTENDED_LEASE_TICKS
                             : LEASE_TICKS)) {
                 end(transaction);
@@ -275,6 +281,7 @@ final class TransactionManager {
     void end(Transaction transaction) {
         unregister(transaction);
         if (transaction.isRegistered()) {
+            referenceLocks.release(transaction.id);
             locks.release(transaction.getClaim());
         }
     }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
+import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.CommitScope;
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.protocol.shard.Operation;
@@ -21,6 +22,7 @@ import io.lockstep.shard.execution.CompiledPlan;
 import io.lockstep.shard.execution.Execution;
 import io.lockstep.shard.execution.PlanSchema;
 import io.lockstep.shard.execution.RemoteReference;
+import io.lockstep.shard.execution.RemoteReferences;
 import io.lockstep.shard.execution.TableSet;
 import io.lockstep.shard.state.CommitRecord;
 import io.lockstep.shard.state.PrepareRecord;
@@ -36,6 +38,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +65,7 @@ final class TransactionStep {
             LeaderServices services,
             LeaderLog log,
             LockTable locks,
+            ReferenceLocks referenceLocks,
             TransactionManager transactions,
             PrepareManager prepares,
             BiConsumer<ActiveRequest, ShardResult> responder) {}
@@ -77,6 +81,12 @@ final class TransactionStep {
 
     private Cancellable lockTimer = Cancellable.NONE;
     private boolean isExecuting;
+
+    /** See {@link ReferenceChecker#getRemovalCount}. */
+    private long runRemovalCount;
+
+    /** The references that no fence forbids, until this step has locked them or ended. */
+    private @Nullable RemoteReferences unlockedReferences;
 
     TransactionStep(
             Context context,
@@ -107,11 +117,16 @@ final class TransactionStep {
             context.services.overloadCounter.increment();
             failLockWait(TOO_MANY_LOCK_WAITERS);
         } else {
-            long timeoutNanos = MILLISECONDS.toNanos(operation.options().lockTimeoutMillis());
-            lockTimer = timeoutNanos > 0 && timeoutNanos <= ShardTransaction.LOCK_POLL_INTERVAL_NANOS
-                    ? context.services.loop.schedule(timeoutNanos, () -> failLockWait(ShardResult.LOCK_TIMEOUT))
-                    : context.services.loop.schedule(ShardTransaction.LOCK_POLL_INTERVAL_NANOS, this::reportBlockers);
+            lockTimer = startLockTimer(() -> context.locks.listBlockers(transaction.getClaim()));
         }
+    }
+
+    private Cancellable startLockTimer(Supplier<List<LockId>> blockers) {
+        long timeoutNanos = MILLISECONDS.toNanos(operation.options().lockTimeoutMillis());
+        return timeoutNanos > 0 && timeoutNanos <= ShardTransaction.LOCK_POLL_INTERVAL_NANOS
+                ? context.services.loop.schedule(timeoutNanos, () -> failLockWait(ShardResult.LOCK_TIMEOUT))
+                : context.services.loop.schedule(
+                        ShardTransaction.LOCK_POLL_INTERVAL_NANOS, () -> reportBlockers(blockers));
     }
 
     private TableSet listLockedTables() {
@@ -131,10 +146,16 @@ final class TransactionStep {
                     "the deferred locks of %s are not free",
                     transaction.id);
         }
+        if (unlockedReferences != null) {
+            context.referenceLocks.addReferences(
+                    transaction.id, operation.options().ownerId(), unlockedReferences);
+            unlockedReferences = null;
+        }
     }
 
     /** Fails only this request: the session may continue from a savepoint, with the locks of its earlier requests. */
     private void failLockWait(SqlError error) {
+        lockTimer.cancel();
         if (!isAborted()) {
             transaction.becomeIdle(List.of());
             respond(ShardResult.ofError(context.shardId, error));
@@ -142,10 +163,11 @@ final class TransactionStep {
         }
     }
 
-    private void reportBlockers() {
+    private void reportBlockers(Supplier<List<LockId>> blockers) {
+        lockTimer.cancel();
         if (!isAborted()) {
             transaction.becomeIdle(List.of());
-            respond(ShardResult.ofLockWait(context.shardId, context.locks.listBlockers(transaction.getClaim())));
+            respond(ShardResult.ofLockWait(context.shardId, blockers.get()));
         }
     }
 
@@ -196,6 +218,7 @@ final class TransactionStep {
         for (CompiledPlan plan : plans) {
             context.log.advanceCatalog(plan.catalogVersion());
         }
+        runRemovalCount = context.services.references.getRemovalCount();
         Execution execution = context.services.takeExecution();
         execution.start(
                 context.shardId,
@@ -263,7 +286,24 @@ final class TransactionStep {
 
     private void checkReferences(Execution execution) {
         isExecuting = false;
-        List<RemoteReference> unknown = context.services.references.listUnknown(execution.remoteReferences());
+        if (isAborted()) {
+            return;
+        }
+        RemoteReferences references = execution.remoteReferences();
+        List<LockId.Rows> blockers = context.referenceLocks.listFenceHolders(
+                transaction.id, operation.options().ownerId(), references);
+        if (blockers.isEmpty() && !execution.getFences().isEmpty()) {
+            acquireDeferredLocks();
+            blockers = context.referenceLocks.addFences(
+                    transaction.id, operation.options().ownerId(), execution.getFences());
+        }
+        if (!blockers.isEmpty()) {
+            restartAfterRelease(execution, blockers);
+            return;
+        }
+        unlockedReferences = references.size() == 0 ? null : references;
+        List<RemoteReference> unknown = context.services.references.listUnknown(
+                references, context.shardId, runRemovalCount, operation.options());
         if (unknown.isEmpty() || operation.options().parentParts().isEmpty()) {
             checkCommittedParents(execution, unknown);
             return;
@@ -278,6 +318,30 @@ final class TransactionStep {
                     execution.failAt(unknown.getFirst().statementIndex(), SqlException.convertFailure(failure));
                     checkSchema(execution);
                 });
+    }
+
+    /** Undoes the statements, and runs them again after the first blocker. Its cascade may need the locks of this request meanwhile. */
+    private void restartAfterRelease(Execution execution, List<LockId.Rows> blockers) {
+        acquireDeferredLocks();
+        execution.failAt(0, ShardResult.LOCK_TIMEOUT);
+        context.services.recycleExecution(execution);
+        joinedTransactions.forEach(other -> other.becomeIdle(List.of()));
+        joinedTransactions = List.of();
+        Cancellable timer = startLockTimer(() -> List.copyOf(blockers));
+        Cancellable listener = context.referenceLocks.addReleaseListener(
+                blockers.getFirst(), () -> context.services.loop.execute(this::restart));
+        lockTimer = () -> {
+            timer.cancel();
+            listener.cancel();
+        };
+        context.locks.retainTables(transaction.getClaim(), transaction.usedTables);
+    }
+
+    private void restart() {
+        if (!isAborted()) {
+            lockTimer.cancel();
+            context.services.loop.taskTracker().runForOwner(request.taskOwner, this::start);
+        }
     }
 
     private void checkChangedParents(
@@ -334,6 +398,7 @@ final class TransactionStep {
         } else if (areSchemasValidAt(version, catalog)) {
             finish(execution, areValid(plans) ? null : ShardResult.STALE_PLAN);
         } else if (catalog.version() < version) {
+            acquireDeferredLocks();
             awaitCatalog(execution, version, this::hasReceivedCatalog, context.services.loop.nowNanos());
         } else {
             finish(execution, ShardResult.SCHEMA_CHANGED);
@@ -382,6 +447,7 @@ final class TransactionStep {
         }
         List<StatementResult> results = execution.results();
         SqlError error = execution.error();
+        unlockedReferences = null;
         context.services.recycleExecution(execution);
         boolean commits = operation.mode() == Mode.COMMIT && error == null;
         if (commits && isPrepare()) {
@@ -438,7 +504,14 @@ final class TransactionStep {
         UUID schemaOwnerId = transaction.schemaOwnerId;
         if (scope != null && scope.globalId() != null) {
             long historyNumber = context.services.cluster.latestCut().getHistoryNumber();
-            return new CommitRecord(scope.globalId().nonce(), historyNumber, scope.prepares(), schemaOwnerId)
+            return new CommitRecord(
+                            scope.globalId().nonce(),
+                            historyNumber,
+                            scope.prepares(),
+                            schemaOwnerId,
+                            context.referenceLocks.listFences(
+                                    Stream.concat(Stream.of(transaction), joinedTransactions.stream())
+                                            .map(part -> part.id)))
                     .toHeaderPrefix();
         }
         return schemaOwnerId == null ? null : EntryFormat.HeaderPrefix.ofSchemaTransaction(schemaOwnerId);

@@ -6,6 +6,7 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.PrepareStatus;
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.protocol.shard.EntryKind;
+import io.lockstep.protocol.shard.Fence;
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogPosition;
@@ -40,7 +41,8 @@ public final class AppliedState {
             long catalogVersion,
             long forgottenThroughIndex,
             @Nullable UUID lastSchemaOwnerId,
-            @Nullable List<CommitRecords.Entry> commits) {}
+            @Nullable List<CommitRecords.Entry> commits,
+            long lastFenceIndex) {}
 
     /**
      * The changes up to {@code throughIndex} that the store lacks. Immutable.
@@ -79,6 +81,8 @@ public final class AppliedState {
     private long capturedIndex;
     private long catalogVersion;
     private @Nullable UUID lastSchemaOwnerId;
+    private long lastFenceIndex;
+    private List<Fence> lastEndedFences = List.of();
 
     public AppliedState(int shardId) {
         this(shardId, new RequestHistory(), LogPosition.ZERO, 0);
@@ -113,6 +117,7 @@ public final class AppliedState {
                 header.appliedPosition(),
                 header.catalogVersion());
         state.lastSchemaOwnerId = header.lastSchemaOwnerId();
+        state.lastFenceIndex = header.lastFenceIndex();
         state.prepares.load(store, shardId);
         if (header.commits() != null) {
             header.commits().forEach(state.commits::addEntry);
@@ -153,6 +158,18 @@ public final class AppliedState {
     /** Returns the owner of the last provisional schema changes that committed in this shard's log. */
     public @Nullable UUID lastSchemaOwnerId() {
         return lastSchemaOwnerId;
+    }
+
+    /** Returns the index of the last entry that has ended a {@link Fence}, or 0. */
+    public long getLastFenceIndex() {
+        return lastFenceIndex;
+    }
+
+    /** Returns the fences that the entry just applied has ended, once. */
+    public List<Fence> takeEndedFences() {
+        List<Fence> fences = lastEndedFences;
+        lastEndedFences = List.of();
+        return fences;
     }
 
     public boolean hasPrepareOfEarlierVersion() {
@@ -206,11 +223,19 @@ public final class AppliedState {
                 recordRequest(entry);
                 CommitRecord record = CommitRecord.fromPayload(entry.array(), entry.offset(), entry.length());
                 commits.addEntry(new CommitRecords.Entry(appliedIndex, record));
+                recordEndedFences(record.fences());
                 lastSchemaOwnerId = record.schemaOwnerId() == null ? lastSchemaOwnerId : record.schemaOwnerId();
             }
             case RESOLVE ->
-                prepares.removeEntry(EntryFormat.decodeResolvedIndex(entry.array(), entry.offset(), entry.length()));
+                recordEndedFences(prepares.removeEntry(
+                                EntryFormat.decodeResolvedIndex(entry.array(), entry.offset(), entry.length()))
+                        .fences());
         }
+    }
+
+    private void recordEndedFences(List<Fence> fences) {
+        lastEndedFences = fences;
+        lastFenceIndex = fences.isEmpty() ? lastFenceIndex : appliedIndex;
     }
 
     private void recordRequest(EntryView entry) {
@@ -237,7 +262,8 @@ public final class AppliedState {
                 catalogVersion,
                 history.forgottenThroughIndex(),
                 lastSchemaOwnerId,
-                commits.copyEntries());
+                commits.copyEntries(),
+                lastFenceIndex);
         metadata.put(StorageKeys.forHeader(shardId), HEADER_CODEC.encode(header));
         history.drainChanges(shardId, metadata);
         prepares.drainChanges(shardId, metadata);

@@ -55,10 +55,11 @@ public final class OpenPrepares {
         sizeBytes += payload.length;
     }
 
-    void removeEntry(long index) {
+    PrepareRecord removeEntry(long index) {
         Entry entry = entriesByIndex.remove(index);
         checkState(entry != null, "the resolved entry %s is not an open prepare", index);
         sizeBytes -= entry.payload().length;
+        return entry.record();
     }
 
     /** Adds the values, null for a deletion, that bring the store up to date with the changes since the previous call. */

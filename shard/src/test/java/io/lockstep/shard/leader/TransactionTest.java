@@ -30,6 +30,7 @@ class TransactionTest {
                     ShardPlan.listRelatedTables(catalog, tableId),
                     new int[] {tableId},
                     write.plan(),
+                    null,
                     null))));
         }
         assertThat(transaction.usedSchemas).hasSize(1);

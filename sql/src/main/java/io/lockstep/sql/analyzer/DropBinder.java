@@ -129,8 +129,7 @@ final class DropBinder {
                 .collect(Collectors.toCollection(ArrayList::new));
         for (int i = 0; i < tableIds.size(); i++) {
             Table parent = catalog.getTable(tableIds.get(i));
-            ModificationBinder.rejectIfReferencedAcrossShards(
-                    catalog, parent, "TRUNCATE", "Drop both tables and create them again");
+
             for (Table child : catalog.listReferencingTables(parent.id())) {
                 if (!tableIds.contains(child.id())) {
                     if (!truncate.isCascade()) {

@@ -76,16 +76,12 @@ final class IndexBinder {
                 throw SqlException.unsupported("a unique index on a materialized view")
                         .withHint("Omit UNIQUE; REFRESH CONCURRENTLY does not need it.");
             }
-        } else if (index.isComputed()) {
-            if (index.isUnique()) {
-                throw SqlException.unsupported("an expression or WHERE in a unique index");
-            }
         } else if (index.isUnique()
-                || (table.hasPrimaryKey() && keys.getFirst().column() == table.getShardKeyColumn())) {
+                || (!index.isComputed()
+                        && table.hasPrimaryKey()
+                        && keys.getFirst().column() == table.getShardKeyColumn())) {
             TableDraft draft = new TableDraft(table);
-            TableConstraints constraints = new TableConstraints(analysis, draft);
-            constraints.addLocalIndex(index);
-            constraints.checkLocality();
+            new TableConstraints(analysis, draft).addLocalIndex(index);
             return draft.toCommand(List.of(), List.of());
         }
         return DdlBinder.createCommand(new CatalogChange.CreateIndex(index));

@@ -2,6 +2,7 @@ package io.lockstep.sql.analyzer;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Ordering;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Index;
@@ -240,19 +241,31 @@ final class InsertBinder {
     }
 
     private int findArbiter(Statement.OnConflict syntax) {
-        if (syntax.constraint() == null && syntax.columns().isEmpty()) {
+        if (syntax.predicate() != null || !syntax.keys().stream().allMatch(Term.ColumnName.class::isInstance)) {
+            analysis.recordDifferenceFromLiterals();
+        }
+        if (syntax.constraint() == null && syntax.keys().isEmpty()) {
             return OnConflict.ANY_CONSTRAINT;
         }
         String constraint = syntax.constraint() == null
                 ? null
                 : analysis.getRelations().getNamespace().toSiblingName(table.name(), syntax.constraint());
-        Set<Integer> columns = ImmutableSet.copyOf(RelationResolver.getColumns(table, syntax.columns()));
-        if (table.primaryKeyName().equals(constraint) || columns.equals(ImmutableSet.copyOf(table.primaryKey()))) {
+        TermBinder terms = new TermBinder(analysis, target.createScope(), "index expressions");
+        Set<Expression> keys = ImmutableSet.copyOf(Lists.transform(syntax.keys(), terms::bindStandalone));
+        List<Expression> conditions = Expressions.splitConjuncts(terms.bindCondition(syntax.predicate()));
+        if (table.primaryKeyName().equals(constraint)
+                || keys.equals(ImmutableSet.copyOf(
+                        Lists.transform(table.primaryKey(), Plans.getColumnReferences(Plans.scanTable(table))::get)))) {
             return OnConflict.PRIMARY_KEY;
         }
-        for (Index index : table.localIndexes()) {
-            if (index.isUnique()
-                    && (index.name().equals(constraint) || columns.equals(ImmutableSet.copyOf(index.getColumns())))) {
+        // An index without a predicate also finds the conflicts of a partial one with the same keys.
+        for (Index index : Ordering.natural()
+                .onResultOf((Index index) -> index.predicate() != null)
+                .sortedCopy(table.localIndexes())) {
+            boolean isInferred = keys.equals(ImmutableSet.copyOf(index.listKeyValues(table)))
+                    && (index.predicate() == null
+                            || conditions.containsAll(Expressions.splitConjuncts(index.predicate())));
+            if (index.isUnique() && (isInferred || index.name().equals(constraint))) {
                 return index.id();
             }
         }

@@ -2,17 +2,15 @@ package io.lockstep.sql.analyzer;
 
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.catalog.Catalog;
-import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Command;
-import io.lockstep.sql.plan.ImmutableKey;
 import io.lockstep.sql.plan.Optimizer;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.ShardKeyChange;
 import io.lockstep.sql.plan.ShardKeyFilter;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.syntax.FromItem;
@@ -63,6 +61,16 @@ final class ModificationBinder {
         returning = target.bindReturning(scope);
     }
 
+    private ModificationBinder(
+            Analysis analysis, Table table, Expression where, List<WritePlan.Assignment> assignments) {
+        this.analysis = analysis;
+        this.table = table;
+        this.input = Plans.scanTable(table);
+        this.where = where;
+        this.assignments = assignments;
+        this.returning = new SelectList(List.of(), List.of());
+    }
+
     static BoundCommand bindUpdate(Analysis analysis, Statement.Update update) {
         return new QueryBinder(analysis, Scope.EMPTY)
                 .bindWithClause(
@@ -78,28 +86,20 @@ final class ModificationBinder {
     }
 
     static BoundCommand bindDelete(Analysis analysis, Statement.Delete delete) {
-        ModificationBinder binder = new QueryBinder(analysis, Scope.EMPTY)
+        return new QueryBinder(analysis, Scope.EMPTY)
                 .bindWithClause(
                         delete.commonTables(),
                         scope -> new ModificationBinder(
-                                analysis, scope, delete.target(), delete.using(), delete.where(), List.of()));
-        rejectIfReferencedAcrossShards(
-                analysis.getCatalog(), binder.table, "DELETE", "Mark the rows as deleted in a column");
-        return binder.bind();
+                                        analysis, scope, delete.target(), delete.using(), delete.where(), List.of())
+                                .bind());
     }
 
-    /** Rows that other shards may reference are never removed, so that a reference is checked only when it is written. */
-    static void rejectIfReferencedAcrossShards(Catalog catalog, Table parent, String operation, String alternative) {
-        for (Table child : catalog.listReferencingTables(parent.id())) {
-            for (ForeignKey key : child.foreignKeys()) {
-                if (key.parentTableId() == parent.id() && !key.isLocal(child)) {
-                    throw SqlException.unsupported(
-                                    "%s on table \"%s\", which table \"%s\" references across shard keys,"
-                                            .formatted(operation, parent.name(), child.name()))
-                            .withHint(alternative + ", or drop constraint \"" + key.name() + "\".");
-                }
-            }
-        }
+    /** Plans an UPDATE of the rows that satisfy {@code where} or, without {@code assignments}, a DELETE. */
+    static Command.Write planChange(
+            Analysis analysis, Table table, Expression where, List<WritePlan.Assignment> assignments) {
+        return (Command.Write) new ModificationBinder(analysis, table, where, assignments)
+                .bind()
+                .command();
     }
 
     private BoundCommand bind() {
@@ -240,12 +240,11 @@ final class ModificationBinder {
     }
 
     private Command.@Nullable RowCheck createKeyChangeCheck(WritePlan plan) {
-        ImmutableKey key = ImmutableKey.of(analysis.getCatalog(), table);
-        if (!plan.mayChangeColumns(table, key.columns())) {
+        if (!plan.mayChangeColumns(table, List.of(table.getShardKeyColumn()))) {
             return null;
         }
         List<Expression> changes = assignments.stream()
-                .filter(assignment -> key.columns().contains(assignment.column()))
+                .filter(assignment -> assignment.column() == table.getShardKeyColumn())
                 .map(assignment -> analysis.getFactory()
                         .createOperator(
                                 "<>", Plans.getColumnReferences(input).get(assignment.column()), assignment.value()))
@@ -256,7 +255,7 @@ final class ModificationBinder {
         Plan violations = new Plan.Project(new Plan.Filter(matches, new Expression.Or(changes)), List.of());
         return Expressions.callsVolatileFunction(violations)
                 ? null
-                : new Command.RowCheck(Optimizer.optimize(violations), key.error());
+                : new Command.RowCheck(Optimizer.optimize(violations), ShardKeyChange.ERROR);
     }
 
     /** Plans the change of the rows whose primary key starts with {@code keyValues} and that satisfy the hoisted {@code residual}. */

@@ -55,7 +55,7 @@ final class TableBinder {
     Command.Ddl bind(List<TableAction> actions) {
         orderActions(actions).forEach(this::applyAction);
         deferredConstraints.forEach(Runnable::run);
-        constraints.checkLocality();
+
         return draft.toCommand(cascadedDrops.stream().distinct().toList(), notices);
     }
 

@@ -88,14 +88,10 @@ final class TableConstraints {
 
     void addLocalIndex(Index index) {
         draft.localIndexes.add(index);
-        if (index.isUnique()) {
+        // The build of a global index finds its duplicates.
+        if (index.isUnique() && !draft.toTable().isGlobal(index)) {
             draft.addRowCheck(
-                    rows -> findDuplicates(selectNonNull(rows, index.getColumns())),
-                    new SqlError(
-                                    SqlState.UNIQUE_VIOLATION,
-                                    "could not create unique index \"" + index.name()
-                                            + "\": the table has duplicate keys")
-                            .withConstraint(index.name()));
+                    rows -> findDuplicates(selectNonNull(rows, index.getColumns())), index.createDuplicatesError());
         }
     }
 
@@ -161,7 +157,7 @@ final class TableConstraints {
                                 .formatted(name, childType, parentType));
             }
         }
-        ForeignKey key = new ForeignKey(name, columns, parent.id(), add.onDelete(), add.restrictsUpdate());
+        ForeignKey key = new ForeignKey(name, columns, parent.id(), add.onDelete(), add.onUpdate(), add.deferral());
         draft.foreignKeys.add(key);
         draft.addRowCheck(
                 rows -> findOrphans(trimColumns(selectNonNull(rows, columns), key, child, parent), parentKeys),
@@ -194,28 +190,6 @@ final class TableConstraints {
                         index -> index.isConstraint() && index.name().equals(name));
     }
 
-    /** Refuses the constraints that one shard cannot enforce alone. */
-    void checkLocality() {
-        Table table = draft.toTable();
-        if (!table.hasPrimaryKey()) {
-            return;
-        }
-        String shardKey = table.columns().get(table.getShardKeyColumn()).name();
-        for (Index index : table.localIndexes()) {
-            if (!index.getColumns().contains(table.getShardKeyColumn())) {
-                throw SqlException.unsupported(
-                                "UNIQUE without the shard key \"%s\" (in \"%s\")".formatted(shardKey, index.name()))
-                        .withHint("For a globally unique value, use a table whose primary key is that value.");
-            }
-        }
-        for (ForeignKey key : table.foreignKeys()) {
-            if (key.onDelete() == ForeignKey.DeleteAction.CASCADE && !key.isLocal(table)) {
-                throw SqlException.unsupported(
-                        "ON DELETE CASCADE on a reference that does not start with the shard key \"" + shardKey + "\"");
-            }
-        }
-    }
-
     static SqlException createMissingConstraintError(Table table, String name) {
         return new SqlException(
                 SqlState.UNDEFINED_OBJECT,
@@ -245,10 +219,7 @@ final class TableConstraints {
     }
 
     private boolean hasConstraint(String name) {
-        return (!draft.primaryKey.isEmpty() && name.equals(draft.primaryKeyName))
-                || draft.checks.stream().anyMatch(check -> check.name().equals(name))
-                || draft.foreignKeys.stream().anyMatch(key -> key.name().equals(name))
-                || draft.localIndexes.stream().anyMatch(index -> index.name().equals(name));
+        return draft.toTable().listConstraintNames().contains(name);
     }
 
     private static Plan selectNonNull(Plan rows, List<Integer> columns) {
@@ -272,19 +243,24 @@ final class TableConstraints {
                         new Expression.Literal(1L, SqlType.BIGINT)));
     }
 
-    private Plan trimColumns(Plan childKeys, ForeignKey key, Table child, Table parent) {
+    static Plan trimColumns(Plan childKeys, ForeignKey key, Table child, Table parent) {
+        List<Expression> values = trimValues(Plans.getColumnReferences(childKeys), key, child, parent);
+        return values.equals(Plans.getColumnReferences(childKeys)) ? childKeys : new Plan.Project(childKeys, values);
+    }
 
+    /** Returns the {@code columns} of {@code key} in the form in which its parent stores them. */
+    static List<Expression> trimValues(List<Expression> columns, ForeignKey key, Table child, Table parent) {
         List<Expression> values = new ArrayList<>();
-        for (Expression column : Plans.getColumnReferences(childKeys)) {
+        for (Expression column : columns) {
             values.add(
                     key.ignoresTrailingSpaces(values.size(), child, parent)
                             ? new Expression.Cast(column, SqlType.BPCHAR, false)
                             : column);
         }
-        return values.equals(Plans.getColumnReferences(childKeys)) ? childKeys : new Plan.Project(childKeys, values);
+        return values;
     }
 
-    private static Plan findOrphans(Plan childKeys, Plan parentKeys) {
+    static Plan findOrphans(Plan childKeys, Plan parentKeys) {
         Plan joined = new Plan.Join(
                 Plan.JoinKind.LEFT,
                 childKeys,

@@ -112,6 +112,10 @@ final class WriteTarget {
     }
 
     Expression getDefault(int ordinal) {
+        return getDefault(analysis, table, ordinal);
+    }
+
+    static Expression getDefault(Analysis analysis, Table table, int ordinal) {
         TableColumn column = table.columns().get(ordinal);
         Sequence sequence = analysis.getCatalog().findOwnedSequence(table.id(), ordinal);
         if (sequence != null && column.identity() != TableColumn.Identity.NONE) {

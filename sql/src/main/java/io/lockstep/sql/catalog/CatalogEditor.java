@@ -219,9 +219,7 @@ final class CatalogEditor {
 
     private void putTable(int id, int storageId, Table table, List<Sequence> newSequences) {
         List<ForeignKey> foreignKeys = table.foreignKeys().stream()
-                .map(key -> key.parentTableId() == CatalogObject.UNASSIGNED_ID
-                        ? new ForeignKey(key.name(), key.columns(), id, key.onDelete(), key.restrictsUpdate())
-                        : key)
+                .map(key -> key.parentTableId() == CatalogObject.UNASSIGNED_ID ? key.withParentTableId(id) : key)
                 .toList();
         List<Index> localIndexes = table.localIndexes().stream()
                 .map(index -> index.withIds(assignId(index.id()), id))

@@ -85,8 +85,9 @@ public final class CatalogUndo {
     /** Returns the tables from which a deletion cascades into {@code original}, through a key that it has gained in {@code after}. */
     static List<Integer> listCascadingTableIds(Table original, Catalog after) {
         return after.getTable(original.id()).foreignKeys().stream()
-                .filter(key -> key.cascadesDelete() && !original.foreignKeys().contains(key))
-                .flatMap(key -> listSelfAndAncestorIds(after, key.parentTableId(), ForeignKey::cascadesDelete).stream())
+                .filter(key -> key.changesChildren() && !original.foreignKeys().contains(key))
+                .flatMap(
+                        key -> listSelfAndAncestorIds(after, key.parentTableId(), ForeignKey::changesChildren).stream())
                 .toList();
     }
 

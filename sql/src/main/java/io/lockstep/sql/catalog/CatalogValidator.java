@@ -113,6 +113,7 @@ final class CatalogValidator {
     }
 
     private void checkTable(Table table) {
+        table.listGlobalIndexes().forEach(this::checkIndex);
         for (ForeignKey key : table.foreignKeys()) {
             checkColumnsExist(key.parentTableId(), List.of(), "constraint " + key.name() + " on table " + table.name());
             Table before = previous.findTable(table.id());

@@ -2,23 +2,89 @@ package io.lockstep.sql.catalog;
 
 import io.lockstep.sql.type.TypeKind;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A REFERENCES constraint to the parent's primary key. A row with a null in {@code columns} is not checked.
  *
  * @param columns the child's column ordinals, in the order of the parent's primary key
- * @param restrictsUpdate whether a referenced key must not change even if the statement gives it to another row
+ * @param restrictsUpdate whether {@code onUpdate} is RESTRICT, which is all that earlier releases stored of it
  */
 public record ForeignKey(
-        String name, List<Integer> columns, int parentTableId, DeleteAction onDelete, boolean restrictsUpdate) {
-    /** What deleting a parent row does to its children. Only a local reference has an action. */
-    public enum DeleteAction {
+        String name,
+        List<Integer> columns,
+        int parentTableId,
+        Action onDelete,
+        boolean restrictsUpdate,
+        Action onUpdate,
+        Deferral deferral) {
+    /** What deleting a parent row, or changing its key, does to its children. */
+    public enum Action {
         NO_ACTION,
-        CASCADE
+        CASCADE,
+        /** Unlike {@link #NO_ACTION}, it is never deferred, and fails even if another row gets the key. */
+        RESTRICT,
+        SET_NULL,
+        SET_DEFAULT;
+
+        public boolean changesChildren() {
+            return this != NO_ACTION && this != RESTRICT;
+        }
+
+        public String getKeywords() {
+            return name().replace('_', ' ');
+        }
     }
 
-    public boolean cascadesDelete() {
-        return onDelete == DeleteAction.CASCADE;
+    /** Whether the checks can wait for the commit, and whether they do without SET CONSTRAINTS. */
+    public enum Deferral {
+        NOT_DEFERRABLE,
+        INITIALLY_IMMEDIATE,
+        INITIALLY_DEFERRED
+    }
+
+    public ForeignKey {
+        // Absent from the keys that earlier releases stored.
+        onUpdate = Objects.requireNonNullElse(onUpdate, restrictsUpdate ? Action.RESTRICT : Action.NO_ACTION);
+        deferral = Objects.requireNonNullElse(deferral, Deferral.NOT_DEFERRABLE);
+    }
+
+    public ForeignKey(
+            String name,
+            List<Integer> columns,
+            int parentTableId,
+            Action onDelete,
+            Action onUpdate,
+            Deferral deferral) {
+        this(name, columns, parentTableId, onDelete, onUpdate == Action.RESTRICT, onUpdate, deferral);
+    }
+
+    ForeignKey withParentTableId(int newParentTableId) {
+        return new ForeignKey(name, columns, newParentTableId, onDelete, onUpdate, deferral);
+    }
+
+    public Action getAction(boolean isDeletion) {
+        return isDeletion ? onDelete : onUpdate;
+    }
+
+    public boolean isDeferrable() {
+        return deferral != Deferral.NOT_DEFERRABLE;
+    }
+
+    /** Returns whether a write to the parent can write to the child. */
+    public boolean changesChildren() {
+        return onDelete.changesChildren() || onUpdate.changesChildren();
+    }
+
+    /** Returns whether the shard of a parent row runs the action for its deletion or its new key. Otherwise the gateway does. */
+    public boolean isActionRunByShard(Table child, boolean isDeletion) {
+        return isLocal(child)
+                && switch (getAction(isDeletion)) {
+                    case NO_ACTION -> !isDeferrable();
+                    case RESTRICT -> true;
+                    case CASCADE -> isDeletion;
+                    case SET_NULL, SET_DEFAULT -> false;
+                };
     }
 
     /** Returns whether a row of {@code child} always has the same shard key value as its parent row. */

@@ -1,5 +1,7 @@
 package io.lockstep.sql.catalog;
 
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.SortKey;
@@ -10,7 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An index of a table or view. One in {@link Table#localIndexes()} is stored by the shards beside the rows; one in
+ * An index of a table or view. One in {@link Table#localIndexes()} is stored by the shards; one in
  * {@link Catalog#indexes()} is maintained by a dataflow and is never unique.
  *
  * @param isConstraint whether it was declared as a UNIQUE constraint rather than by CREATE INDEX
@@ -48,13 +50,31 @@ public record Index(
                 .toList();
     }
 
-    /** Returns whether the index has an expression or a predicate. Only a dataflow over a table maintains such an index. */
+    /** Returns the value of each key, over a row of {@code table}. */
+    public List<Expression> listKeyValues(Table table) {
+        return keys.stream()
+                .map(key -> key.column() < 0
+                        ? expressions.get(~key.column())
+                        : new Expression.Column(
+                                key.column(), table.columns().get(key.column()).type()))
+                .toList();
+    }
+
+    /** Returns whether the index has an expression or a predicate. */
     public boolean isComputed() {
         return !expressions.isEmpty() || predicate != null;
     }
 
     public List<Expression> listComputations() {
         return Stream.concat(expressions.stream(), Stream.ofNullable(predicate)).toList();
+    }
+
+    /** Returns the error for existing rows that violate this new unique index. */
+    public SqlError createDuplicatesError() {
+        return new SqlError(
+                        SqlState.UNIQUE_VIOLATION,
+                        "could not create unique index \"" + name + "\": the table has duplicate keys")
+                .withConstraint(name);
     }
 
     public Index withName(String newName) {

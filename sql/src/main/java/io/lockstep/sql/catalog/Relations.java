@@ -153,6 +153,7 @@ record Relations(
         if (relation instanceof Table table) {
             table.getResultColumns().forEach(column -> addType.accept(column.type()));
             table.checks().forEach(check -> addTypes.accept(check.condition()));
+            table.localIndexes().forEach(index -> index.listComputations().forEach(addTypes));
         } else if (relation instanceof Index index) {
             index.listComputations().forEach(addTypes);
         } else if (relation instanceof View view) {

@@ -1,11 +1,13 @@
 package io.lockstep.sql.catalog;
 
+import com.google.common.collect.Streams;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SortKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's definition.
@@ -13,7 +15,7 @@ import java.util.stream.Stream;
  * @param storageId names the table's rows in shards and change streams; TRUNCATE replaces it
  * @param revision counts the changes of this definition
  * @param primaryKey column ordinals, the shard key first; empty until a key is added, and until then no row exists
- * @param localIndexes unique indexes that contain the shard key, and other indexes that start with it
+ * @param localIndexes those that the shards store: all unique indexes, even {@linkplain #isGlobal global} ones, and others that start with the shard key
  * @param isFollowed whether it mirrors a table of a PostgreSQL server, so that only {@code lockstep follow} may change it
  */
 public record Table(
@@ -59,6 +61,16 @@ public record Table(
         return primaryKey.getFirst();
     }
 
+    /** Returns the names that a new constraint of this table cannot have. */
+    public List<String> listConstraintNames() {
+        return Streams.concat(
+                        hasPrimaryKey() ? Stream.of(primaryKeyName) : Stream.empty(),
+                        checks.stream().map(CheckConstraint::name),
+                        foreignKeys.stream().map(ForeignKey::name),
+                        localIndexes.stream().map(Index::name))
+                .toList();
+    }
+
     /** Returns the ordinal of the column {@code columnName}, or -1. */
     public int findColumn(String columnName) {
         for (int i = 0; i < columns.size(); i++) {
@@ -87,6 +99,27 @@ public record Table(
     /** Returns the order of the stored rows. */
     public List<SortKey> getPrimaryKeyOrder() {
         return primaryKey.stream().map(SortKey::ascending).toList();
+    }
+
+    /** Returns whether the entries of one of {@link #localIndexes} are sharded by their own keys, and not stored beside their rows. */
+    public boolean isGlobal(Index index) {
+        return hasPrimaryKey()
+                && index.isUnique()
+                && (index.isComputed() || !index.getColumns().contains(getShardKeyColumn()));
+    }
+
+    public List<Index> listGlobalIndexes() {
+        return localIndexes.stream().filter(this::isGlobal).toList();
+    }
+
+    /** Returns the global indexes that {@code original}, an earlier definition with the same rows, lacks. They have no entries yet. */
+    public List<Index> listGlobalIndexesAddedTo(@Nullable Table original) {
+        return original == null || original.storageId != storageId
+                ? List.of()
+                : listGlobalIndexes().stream()
+                        .filter(index ->
+                                original.listGlobalIndexes().stream().noneMatch(other -> other.id() == index.id()))
+                        .toList();
     }
 
     /** Returns the order of a local index's entries: the shard key ascending, then the index's other keys. */

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     feature version 1 undoes them
  * @param pinnedIds the relations whose definitions others may neither change nor build on, although they may write them
  * @param reservedNames the former names of renamed relations, which others may not take
- * @param cascadingTableIds the tables from which others may not delete, because that would cascade through an uncommitted key
+ * @param cascadingTableIds the tables whose keys others may not delete or change, because that would cascade through an uncommitted key
  * @param commitPoint present while the owner commits
  * @param completeUndo present if {@code undo} omits changes that have committed ahead of the owner's rows, and stay hidden until then
  */
@@ -64,8 +64,8 @@ public record TableLock(
     }
 
     /** Returns whether another session's write to {@code tableId} has to wait. */
-    boolean blocksWrite(int tableId, boolean isDelete) {
-        return tableIds.contains(tableId) || (isDelete && cascadingTableIds.contains(tableId));
+    boolean blocksWrite(int tableId, boolean removesKeys) {
+        return tableIds.contains(tableId) || (removesKeys && cascadingTableIds.contains(tableId));
     }
 
     /** Like {@link #blocksWrite(int, boolean)}. An upsert also waits if an uncommitted unique index could change its effect. */
@@ -80,29 +80,16 @@ public record TableLock(
                 return true;
             }
         }
-        return blocksWrite(write.tableId(), write instanceof WritePlan.Delete)
-                || extendsEnumOf(catalog.getTable(write.tableId()))
-                || (write instanceof WritePlan.Update update && blocksShardKeyUpdate(catalog, update));
+        Table table = catalog.getTable(write.tableId());
+        return blocksWrite(
+                        table.id(),
+                        write instanceof WritePlan.Delete || write.mayChangeColumns(table, table.primaryKey()))
+                || extendsEnumOf(table);
     }
 
     /** A row must not get a label that a rollback removes. */
     private boolean extendsEnumOf(Table table) {
         return undo != null && !Collections.disjoint(undo.changedIds(), Relations.listEnumIds(table));
-    }
-
-    /** The rows of a referenced table cannot change their shard key, so the outcome depends on a new foreign key. */
-    private boolean blocksShardKeyUpdate(Catalog catalog, WritePlan.Update update) {
-        UndoRecord changes = undo;
-        int shardKeyColumn = catalog.getTable(update.tableId()).getShardKeyColumn();
-        return changes != null
-                && update.assignments().stream().anyMatch(assignment -> assignment.column() == shardKeyColumn)
-                && changes.changedIds().stream()
-                        .anyMatch(id -> referencesTable(catalog.findTable(id), update.tableId())
-                                && !referencesTable(changes.originals().findTable(id), update.tableId()));
-    }
-
-    private static boolean referencesTable(@Nullable Table child, int parentTableId) {
-        return child != null && child.foreignKeys().stream().anyMatch(key -> key.parentTableId() == parentTableId);
     }
 
     /** Returns the tables that the owner has provisionally created or truncated, which nobody else may read yet. */
@@ -213,12 +200,16 @@ public record TableLock(
                 lockedIds.addAll(CatalogUndo.listSelfAndAncestorIds(before, id, _ -> true));
                 if (changed != null) {
                     // A deletion in a new ancestor could cascade to the rows that an undo keeps.
-                    lockedIds.addAll(CatalogUndo.listSelfAndAncestorIds(after, id, ForeignKey::cascadesDelete));
+                    lockedIds.addAll(CatalogUndo.listSelfAndAncestorIds(after, id, ForeignKey::changesChildren));
                 }
             } else if (original != null && changed != null) {
                 cascadingIds.addAll(CatalogUndo.listCascadingTableIds(original, after));
                 if (!CatalogUndo.addsOnlyConstraints(original, changed)) {
                     lockedIds.add(id);
+                }
+                if (!changed.listGlobalIndexesAddedTo(original).isEmpty()) {
+                    // The owner writes the entries of the existing rows, which must not change meanwhile.
+                    lockedIds.addAll(CatalogUndo.listSelfAndAncestorIds(after, id, ForeignKey::changesChildren));
                 }
             } else if (changed != null) {
                 lockedIds.add(id);

@@ -68,12 +68,11 @@ final class DmlConverter {
     private static Statement.OnConflict convertOnConflict(GrammarNode node) {
         TokenCursor arbiter = node.getChild("optConfExpr").createCursor();
         String constraint = arbiter.accept("on", "constraint") ? arbiter.readName() : null;
-        List<String> columns = arbiter.readOptionalNames();
-        if (!arbiter.isAtEnd()) {
-            throw arbiter.createUnsupportedError("an index predicate in ON CONFLICT");
-        }
+        List<Term> keys = arbiter.isAt("(") ? arbiter.readParenthesizedList(TermParser::parse) : List.of();
+        Term predicate = arbiter.accept("where") ? TermParser.parse(arbiter) : null;
+        arbiter.require(arbiter.isAtEnd());
         return new Statement.OnConflict(
-                columns, constraint, convertAssignments(node), QueryConverter.convertWhere(node));
+                keys, predicate, constraint, convertAssignments(node), QueryConverter.convertWhere(node));
     }
 
     private static Statement.Target convertTarget(GrammarNode statement, String rule) {

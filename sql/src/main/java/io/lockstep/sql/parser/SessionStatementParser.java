@@ -115,6 +115,7 @@ final class SessionStatementParser {
             case SessionCommand.Commit _ -> "COMMIT";
             case SessionCommand.Rollback _ -> "ROLLBACK";
             case SessionCommand.DiscardAll _ -> "DISCARD ALL";
+            case SessionCommand.SetConstraints _ -> "SET CONSTRAINTS";
             case SessionCommand.Deallocate deallocate when deallocate.name() == null -> "DEALLOCATE ALL";
             case SessionCommand.CloseCursor close -> close.name() == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR";
             default -> verb;
@@ -210,8 +211,13 @@ final class SessionStatementParser {
             tokens.accept("session");
         }
         tokens.rejectUnsupported("transaction", "snapshot");
-        if (tokens.isAt("constraints")) {
-            throw tokens.createUnsupportedWordError("SET");
+        if (tokens.accept("constraints")) {
+            List<String> names = tokens.accept("all")
+                    ? List.of()
+                    : tokens.readList(cursor -> cursor.readRelationName().name());
+            boolean isDeferred = tokens.accept("deferred");
+            tokens.require(isDeferred || tokens.accept("immediate"));
+            return new SessionCommand.SetConstraints(names, isDeferred);
         }
         if (tokens.accept("transaction")) {
             return new SessionCommand.SetTransaction(parseTransactionModes(), false);

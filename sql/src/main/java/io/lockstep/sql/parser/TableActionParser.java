@@ -207,22 +207,48 @@ final class TableActionParser {
         List<String> parentColumns = tokens.readOptionalNames();
         tokens.rejectUnsupported("match", "full");
         tokens.accept("match", "simple");
-        ForeignKey.DeleteAction onDelete = ForeignKey.DeleteAction.NO_ACTION;
-        boolean restrictsUpdate = false;
+        ForeignKey.Action onDelete = ForeignKey.Action.NO_ACTION;
+        ForeignKey.Action onUpdate = ForeignKey.Action.NO_ACTION;
         while (tokens.accept("on")) {
-            boolean isDelete = tokens.accept("delete");
-            tokens.require(isDelete || tokens.accept("update"));
-            if (isDelete && tokens.accept("cascade")) {
-                onDelete = ForeignKey.DeleteAction.CASCADE;
-            } else if (tokens.accept("restrict")) {
-                // A DELETE cannot give the key to another row, so there RESTRICT equals NO ACTION.
-                restrictsUpdate |= !isDelete;
-            } else if (!tokens.accept("no", "action")) {
-                throw tokens.createUnsupportedWordError(
-                        (isDelete ? "ON DELETE" : "ON UPDATE") + (tokens.accept("set") ? " SET" : ""));
+            if (tokens.accept("delete")) {
+                onDelete = parseReferentialAction();
+            } else {
+                tokens.expect("update");
+                onUpdate = parseReferentialAction();
             }
         }
-        return new TableAction.AddForeignKey(name, columns, parent, parentColumns, onDelete, restrictsUpdate);
+        return new TableAction.AddForeignKey(name, columns, parent, parentColumns, onDelete, onUpdate, parseDeferral());
+    }
+
+    private ForeignKey.Action parseReferentialAction() {
+        if (tokens.accept("cascade")) {
+            return ForeignKey.Action.CASCADE;
+        }
+        if (tokens.accept("restrict")) {
+            return ForeignKey.Action.RESTRICT;
+        }
+        if (tokens.accept("no", "action")) {
+            return ForeignKey.Action.NO_ACTION;
+        }
+        tokens.expect("set");
+        boolean setsNull = tokens.accept("null");
+        tokens.require(setsNull || tokens.accept("default"));
+        if (tokens.isAt("(")) {
+            throw tokens.createUnsupportedError("a column list in a referential action");
+        }
+        return setsNull ? ForeignKey.Action.SET_NULL : ForeignKey.Action.SET_DEFAULT;
+    }
+
+    private ForeignKey.Deferral parseDeferral() {
+        boolean isDeferrable = tokens.accept("deferrable");
+        if (tokens.accept("initially", "deferred")) {
+            tokens.accept("deferrable");
+            return ForeignKey.Deferral.INITIALLY_DEFERRED;
+        }
+        tokens.accept("initially", "immediate");
+        return isDeferrable || tokens.accept("deferrable")
+                ? ForeignKey.Deferral.INITIALLY_IMMEDIATE
+                : ForeignKey.Deferral.NOT_DEFERRABLE;
     }
 
     private static SourceTerm parseSourceTerm(TokenCursor tokens) {

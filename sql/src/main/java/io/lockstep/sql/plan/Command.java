@@ -35,7 +35,7 @@ public sealed interface Command
      * @param source the rows of a multi-row INSERT, or the shard key values of an UPDATE or DELETE without a single one
      * @param computedParameters what only the gateway can evaluate (sequences, session functions, subqueries, a random
      *     shard key), over the parameters before them. If there is a source, it evaluates the subqueries instead
-     * @param keyChangeCheck finds the rows whose {@link ImmutableKey} the statement would change, if a query can
+     * @param keyChangeCheck finds the rows whose shard key the statement would change, if a query can
      * @param lockKeys the shard key values to lock before {@code source} and {@code computedParameters} run
      */
     record Write(

@@ -38,6 +38,9 @@ public sealed interface SessionCommand extends Command {
      */
     record SetSetting(String name, @Nullable String value, boolean isLocal) implements SessionCommand {}
 
+    /** SET CONSTRAINTS. No {@code names} mean ALL. */
+    record SetConstraints(List<String> names, boolean isDeferred) implements SessionCommand {}
+
     record ResetAll() implements SessionCommand {}
 
     /** SHOW, with names as in {@link SetSetting}, or {@code all}. */

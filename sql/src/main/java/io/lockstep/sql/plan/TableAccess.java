@@ -1,5 +1,6 @@
 package io.lockstep.sql.plan;
 
+import com.google.common.collect.Iterables;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
@@ -17,7 +18,7 @@ public record TableAccess(@Nullable Index localIndex, AccessPath path) {
         if (best.path.isPointLookup()) {
             return best;
         }
-        for (Index index : table.localIndexes()) {
+        for (Index index : Iterables.filter(table.localIndexes(), index -> !table.isGlobal(index))) {
             AccessPath candidate = AccessPath.analyze(table.getStorageOrder(index), filter, order);
             if (candidate.getScore() > best.path.getScore()) {
                 best = new TableAccess(index, candidate);

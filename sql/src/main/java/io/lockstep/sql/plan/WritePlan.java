@@ -2,7 +2,6 @@ package io.lockstep.sql.plan;
 
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
 import java.util.List;
@@ -58,7 +57,8 @@ public sealed interface WritePlan {
                         mapper.apply(update.filter()),
                         Plans.mapAll(update.assignments(), assignment -> assignment.mapValue(mapper)),
                         returning);
-            case Delete delete -> new Delete(tableId(), shardKey, mapper.apply(delete.filter()), returning);
+            case Delete delete ->
+                new Delete(tableId(), shardKey, mapper.apply(delete.filter()), returning, delete.isMove());
             case Lock _ -> new Lock(tableId(), shardKey);
         };
     }
@@ -100,9 +100,17 @@ public sealed interface WritePlan {
             List<Expression> returning)
             implements WritePlan {}
 
-    /** Deletes the rows that match {@code filter}. */
-    record Delete(int tableId, Expression shardKey, Expression filter, List<Expression> returning)
-            implements WritePlan {}
+    /**
+     * Deletes the rows that match {@code filter}.
+     *
+     * @param isMove whether it is the first half of an UPDATE of the shard key, whose referential actions the gateway runs
+     */
+    record Delete(int tableId, Expression shardKey, Expression filter, List<Expression> returning, boolean isMove)
+            implements WritePlan {
+        public Delete(int tableId, Expression shardKey, Expression filter, List<Expression> returning) {
+            this(tableId, shardKey, filter, returning, /* isMove= */ false);
+        }
+    }
 
     /** Only takes the lock, for the SELECT FOR UPDATE that follows it. */
     record Lock(int tableId, Expression shardKey) implements WritePlan {
@@ -125,7 +133,7 @@ public sealed interface WritePlan {
     /**
      * ON CONFLICT. Its expressions read the existing row followed by the proposed row, each of the table's full width.
      *
-     * @param arbiterId {@link #ANY_CONSTRAINT}, {@link #PRIMARY_KEY} or the id of a unique local index
+     * @param arbiterId {@link #ANY_CONSTRAINT}, {@link #PRIMARY_KEY} or the id of a unique index
      * @param assignments empty for DO NOTHING
      * @param condition the WHERE clause of DO UPDATE, or TRUE
      */
@@ -142,11 +150,14 @@ public sealed interface WritePlan {
                     mapper.apply(condition));
         }
 
-        /** Returns the columns of the arbiter of DO UPDATE. */
+        /** Returns the columns that are keys of the arbiter of DO UPDATE. */
         public List<Integer> getArbiterColumns(Table table) {
             return table.localIndexes().stream()
                     .filter(index -> index.id() == arbiterId)
-                    .map(Index::getColumns)
+                    .map(index -> index.keys().stream()
+                            .map(SortKey::column)
+                            .filter(column -> column >= 0)
+                            .toList())
                     .findFirst()
                     .orElse(table.primaryKey());
         }

@@ -30,7 +30,8 @@ public sealed interface Statement {
 
     /** ON CONFLICT; DO NOTHING has no assignments. */
     record OnConflict(
-            List<String> columns,
+            List<Term> keys,
+            @Nullable Term predicate,
             @Nullable String constraint,
             List<Assignment> assignments,
             @Nullable Term where) {}

@@ -35,8 +35,9 @@ public sealed interface TableAction {
             List<String> columns,
             RelationName parent,
             List<String> parentColumns,
-            ForeignKey.DeleteAction onDelete,
-            boolean restrictsUpdate)
+            ForeignKey.Action onDelete,
+            ForeignKey.Action onUpdate,
+            ForeignKey.Deferral deferral)
             implements TableAction {}
 
     record SetFollowed(boolean isFollowed) implements TableAction {}

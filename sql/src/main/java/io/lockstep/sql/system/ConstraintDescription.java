@@ -122,7 +122,10 @@ record ConstraintDescription(
                         definition,
                         namespace.formatName(parent.name()),
                         printColumns(parent, parent.primaryKey()),
-                        (restrictsUpdate() ? " ON UPDATE RESTRICT" : "") + (isCascade() ? " ON DELETE CASCADE" : ""));
+                        printAction("UPDATE", foreignKey.onUpdate())
+                                + printAction("DELETE", foreignKey.onDelete())
+                                + (isDeferrable() ? " DEFERRABLE" : "")
+                                + (isInitiallyDeferred() ? " INITIALLY DEFERRED" : ""));
     }
 
     void describe(Namespace namespace, SystemRows rows) {
@@ -132,11 +135,15 @@ record ConstraintDescription(
                 .set("contype", kind.name().substring(0, 1).toLowerCase(Locale.ROOT))
                 .set("conrelid", table.id())
                 .set("conindid", indexId)
+                .set("condeferrable", isDeferrable())
+                .set("condeferred", isInitiallyDeferred())
                 .set("conkey", RelationDescriber.toAttributeNumbers(columns));
         rows.addRow("information_schema.table_constraints")
                 .setName("constraint_schema", "constraint_name", name)
                 .setName("table_schema", "table_name", table.name())
-                .set("constraint_type", getKeywords());
+                .set("constraint_type", getKeywords())
+                .set("is_deferrable", isDeferrable() ? "YES" : "NO")
+                .set("initially_deferred", isInitiallyDeferred() ? "YES" : "NO");
         Table usedTable = foreignKey == null ? table : namespace.catalog().getTable(foreignKey.parentTableId());
         for (int ordinal : foreignKey == null ? columns : usedTable.primaryKey()) {
             rows.addRow("information_schema.constraint_column_usage")
@@ -161,23 +168,37 @@ record ConstraintDescription(
             rows.addDependency("pg_constraint", oid, "pg_class", indexId);
             row.set("confrelid", parent.id())
                     .set("confkey", RelationDescriber.toAttributeNumbers(parent.primaryKey()))
-                    .set("confupdtype", restrictsUpdate() ? "r" : "a")
-                    .set("confdeltype", isCascade() ? "c" : "a")
+                    .set("confupdtype", getActionCode(foreignKey.onUpdate()))
+                    .set("confdeltype", getActionCode(foreignKey.onDelete()))
                     .set("confmatchtype", "s");
             rows.addRow("information_schema.referential_constraints")
                     .setName("constraint_schema", "constraint_name", name)
                     .setName("unique_constraint_schema", "unique_constraint_name", parent.primaryKeyName())
-                    .set("update_rule", restrictsUpdate() ? "RESTRICT" : "NO ACTION")
-                    .set("delete_rule", isCascade() ? "CASCADE" : "NO ACTION");
+                    .set("update_rule", foreignKey.onUpdate().getKeywords())
+                    .set("delete_rule", foreignKey.onDelete().getKeywords());
         }
     }
 
-    private boolean restrictsUpdate() {
-        return foreignKey != null && foreignKey.restrictsUpdate();
+    private boolean isDeferrable() {
+        return foreignKey != null && foreignKey.isDeferrable();
     }
 
-    private boolean isCascade() {
-        return foreignKey != null && foreignKey.onDelete() == ForeignKey.DeleteAction.CASCADE;
+    private boolean isInitiallyDeferred() {
+        return foreignKey != null && foreignKey.deferral() == ForeignKey.Deferral.INITIALLY_DEFERRED;
+    }
+
+    private static String printAction(String event, ForeignKey.Action action) {
+        return action == ForeignKey.Action.NO_ACTION ? "" : " ON " + event + " " + action.getKeywords();
+    }
+
+    private static String getActionCode(ForeignKey.Action action) {
+        return switch (action) {
+            case NO_ACTION -> "a";
+            case RESTRICT -> "r";
+            case CASCADE -> "c";
+            case SET_NULL -> "n";
+            case SET_DEFAULT -> "d";
+        };
     }
 
     private String getKeywords() {

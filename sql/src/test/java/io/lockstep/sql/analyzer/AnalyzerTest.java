@@ -56,8 +56,6 @@ final class AnalyzerTest {
             SELECT 1 FROM o WHERE (cid, id) IN (SELECT 1, 2) | row value
             UPDATE o SET pid = 1 RETURNING (SELECT name FROM p WHERE p.id = pid) | subquery
             UPDATE o SET pid = (SELECT pid + max(id) FROM p) | assigned column
-            DELETE FROM p WHERE id = 1 | across shard keys
-            TRUNCATE p CASCADE | across shard keys
             MERGE INTO p USING o ON true WHEN MATCHED THEN DELETE | MERGE
             EXPLAIN (BUFFERS) SELECT 1 | BUFFERS
             COPY p FROM 'file.csv' | file
@@ -71,11 +69,8 @@ final class AnalyzerTest {
             CREATE TEMP TABLE n (id int) | TEMP
             CREATE TABLE n (id int) PARTITION BY HASH (id) | PARTITION
             CREATE TABLE n (id int PRIMARY KEY DEFERRABLE) | DEFERRABLE
-            CREATE TABLE n (id int PRIMARY KEY, email text UNIQUE) | UNIQUE without the shard key
-            CREATE TABLE n (id int PRIMARY KEY, pid int REFERENCES p ON DELETE CASCADE) | CASCADE
-            CREATE TABLE n (id int PRIMARY KEY REFERENCES p ON DELETE SET NULL) | SET NULL
-            CREATE UNIQUE INDEX ON p (name) WHERE id > 1 | WHERE
-            CREATE UNIQUE INDEX ON p (lower(name)) | expression
+            CREATE TABLE n (id int PRIMARY KEY REFERENCES p ON DELETE SET NULL (id)) | column list
+            CREATE TABLE n (id int PRIMARY KEY, email text UNIQUE DEFERRABLE) | DEFERRABLE
             ALTER TABLE p ALTER name TYPE varchar(8) | type
             """)
     void namesUnsupportedConstruct(String sql, String construct) {

@@ -105,12 +105,13 @@ final class DocumentedDifferences {
     /** Returns the manual's reason to refuse {@code statement} with {@code sqlState}. */
     Optional<String> findRefusalReason(String sqlState, RandomStatement statement) {
         if (statement.writes().stream().anyMatch(write -> write.refusals().contains(sqlState))) {
-            return Optional.of("unsupported deletion or change of a key");
+            return Optional.of("unsupported change of a shard key");
         }
         return switch (sqlState) {
             case SqlState.INVALID_TRANSACTION_STATE ->
                 giveReasonIf(
-                        atomicity == Atomicity.SINGLE_KEY && (hasUnknownRows || locks.possible.size() > 1),
+                        atomicity == Atomicity.SINGLE_KEY
+                                && (hasUnknownRows || locks.possible.size() > 1 || hasGlobalConstraints(statement)),
                         "second shard key value");
             case SqlState.FOREIGN_KEY_VIOLATION ->
                 giveReasonIf(
@@ -124,12 +125,17 @@ final class DocumentedDifferences {
 
     /** Returns whether {@code statement} may have two errors, and SQL leaves open which one it meets first. */
     boolean allowsEitherError(String firstState, String secondState, RandomStatement statement, List<RowWrite> rows) {
+        if (hasGlobalConstraints(statement)
+                && Stream.of(firstState, secondState).allMatch(state -> state.matches("2350[35]"))) {
+            return true;
+        }
         if ((rows.size() < 2 && !hasUnknownRows)
                 || !Stream.of(firstState, secondState).allMatch(state -> state.matches("2[123]..."))) {
             return false;
         }
         boolean hasRowOrder = statement.writes().stream()
                         .allMatch(write -> write.hasRowOrder()
+                                && !write.hasGlobalConstraints()
                                 && write.table().foreignKeys().stream().noneMatch(ForeignKey::isCrossShard))
                 && rows.stream().map(RowWrite::getShardKeys).distinct().count() == 1;
         return !hasRowOrder
@@ -137,6 +143,10 @@ final class DocumentedDifferences {
                 || hasUnknownRows
                 || !firstState.startsWith("23")
                 || !secondState.startsWith("23");
+    }
+
+    private static boolean hasGlobalConstraints(RandomStatement statement) {
+        return statement.writes().stream().anyMatch(Write::hasGlobalConstraints);
     }
 
     private boolean hasUncommittedParent(Write write) {

@@ -3,6 +3,7 @@ package io.lockstep.testing.differential;
 import com.google.common.collect.Lists;
 import io.lockstep.testing.differential.Outcome.Row;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -19,6 +20,7 @@ final class RandomInserts {
     private final boolean isUpsert;
     private final List<TypedSql> columns;
     private final List<Row> rows;
+    private boolean assignsKey;
     private Set<String> refusals = Set.of();
 
     RandomInserts(StatementContext context) {
@@ -178,6 +180,7 @@ final class RandomInserts {
             assignments.add(column.sql() + " = " + value);
         }
         refusals = context.listRefusals(assigned, false);
+        assignsKey = !Collections.disjoint(assigned, table.getKeyColumns());
         return " ON CONFLICT" + target + " DO UPDATE SET " + assignments
                 + (choices.drawBoolean(0.3) ? " WHERE " + expressions.drawPredicate() : "");
     }
@@ -196,6 +199,7 @@ final class RandomInserts {
                 request,
                 true,
                 null,
-                List.of(new RandomStatement.Write(table, Set.of(), refusals, true)));
+                List.of(new RandomStatement.Write(
+                        table, Set.of(), refusals, true, context.schema().hasGlobalConstraints(table, assignsKey))));
     }
 }

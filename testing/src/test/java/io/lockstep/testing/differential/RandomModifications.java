@@ -1,6 +1,7 @@
 package io.lockstep.testing.differential;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -61,7 +62,10 @@ final class RandomModifications {
                 conditions.getNamedShardKeys(),
                 context.listRefusals(
                         assigned, context.shape().fixesShardKey() && join == null && !hasCorrelatedSubquery),
-                false);
+                false,
+                context.schema()
+                        .hasGlobalConstraints(
+                                table, assigned.isEmpty() || !Collections.disjoint(assigned, table.getKeyColumns())));
         return new RandomStatement(
                 form, context.createRequest(sql), false, context.createRequest(unoptimizedSql), List.of(write));
     }

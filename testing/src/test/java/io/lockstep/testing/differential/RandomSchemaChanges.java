@@ -5,7 +5,6 @@ import io.lockstep.testing.differential.Relation.Index;
 import io.lockstep.testing.differential.Relation.SortColumn;
 import io.lockstep.testing.differential.SchemaChange.Kind;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -77,10 +76,7 @@ final class RandomSchemaChanges {
         definitions.add("PRIMARY KEY (" + TypedSql.joinSql(keyOnly.columns()) + ")");
         for (ForeignKey key : foreignKeys) {
             definitions.add("FOREIGN KEY (%s) REFERENCES %s%s"
-                    .formatted(
-                            TypedSql.joinSql(key.columns()),
-                            key.parentName(),
-                            !key.isCrossShard() && choices.drawBoolean(0.6) ? " ON DELETE CASCADE" : ""));
+                    .formatted(TypedSql.joinSql(key.columns()), key.parentName(), drawActions(key)));
         }
 
         String sql = "CREATE TABLE " + name + " (" + String.join(", ", definitions) + ")";
@@ -121,6 +117,12 @@ final class RandomSchemaChanges {
         return createView(schema, query.sql(), query.columns(), 0);
     }
 
+    private String drawActions(ForeignKey key) {
+        String onDelete = choices.drawOneOf(
+                "NO ACTION", "RESTRICT", "CASCADE", "CASCADE", key.isCrossShard() ? "SET NULL" : "CASCADE");
+        return " ON DELETE " + onDelete + " ON UPDATE " + choices.drawOneOf("NO ACTION", "RESTRICT", "CASCADE");
+    }
+
     SchemaChange drawCreateIndex(Schema schema, Relation relation) {
         boolean isTable = schema.tables().contains(relation);
         boolean isUnique = isTable && choices.drawBoolean(0.35);
@@ -130,7 +132,7 @@ final class RandomSchemaChanges {
         }
         columns.addAll(choices.drawSubset(relation.columns(), 3));
         if (isUnique) {
-            Collections.addAll(columns, relation.getShardKey(), choices.drawElement(relation.getNonKeyColumns()));
+            columns.add(choices.drawElement(relation.getNonKeyColumns()));
         } else if (choices.drawBoolean(0.5)) {
             columns.addAll(relation.getKeyColumns());
         }
@@ -180,10 +182,7 @@ final class RandomSchemaChanges {
                         table.indexes().size() < choices.drawInt(1, MAX_INDEX_COUNT)
                                 ? drawCreateIndex(schema, table)
                                 : drawDropIndex(schema, table));
-            case 9 ->
-                schema.isReferencedAcrossShards(table)
-                        ? List.of()
-                        : List.of(new SchemaChange("TRUNCATE " + table.name() + " CASCADE", Kind.PROVISIONAL, schema));
+            case 9 -> List.of(new SchemaChange("TRUNCATE " + table.name() + " CASCADE", Kind.PROVISIONAL, schema));
             default ->
                 List.of(
                         schema.tables().size() == PERMANENT_TABLE_COUNT

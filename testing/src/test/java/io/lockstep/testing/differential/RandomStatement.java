@@ -24,8 +24,14 @@ record RandomStatement(
      * @param namedShardKeys the values that its condition equates with the shard key, which it may lock without writing a row
      * @param refusals the SQLSTATEs with which the manual refuses it, whatever the rows
      * @param hasRowOrder whether it processes its rows in a defined order
+     * @param hasGlobalConstraints whether a constraint may take it to further shards, which check it after the statement's own
      */
-    record Write(Relation table, Set<String> namedShardKeys, Set<String> refusals, boolean hasRowOrder) {}
+    record Write(
+            Relation table,
+            Set<String> namedShardKeys,
+            Set<String> refusals,
+            boolean hasRowOrder,
+            boolean hasGlobalConstraints) {}
 
     /** Combines {@code parts} into a {@link StatementForm#BATCH} or {@link StatementForm#PIPELINE}. */
     static RandomStatement combine(StatementForm form, List<RandomStatement> parts) {

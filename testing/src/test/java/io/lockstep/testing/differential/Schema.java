@@ -3,7 +3,6 @@ package io.lockstep.testing.differential;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /** The relations of one seed. A table follows the tables that it references. */
 record Schema(List<Relation> tables, List<Relation> views) {
@@ -13,12 +12,16 @@ record Schema(List<Relation> tables, List<Relation> views) {
         return tables.stream().filter(table -> table.name().equals(name)).findFirst();
     }
 
-    boolean isReferenced(Relation parent) {
-        return findReferences(parent).findAny().isPresent();
-    }
-
-    boolean isReferencedAcrossShards(Relation parent) {
-        return findReferences(parent).anyMatch(Relation.ForeignKey::isCrossShard);
+    /** Returns whether a write to {@code table} can change a global index, or remove a key that another shard may reference. */
+    boolean hasGlobalConstraints(Relation table, boolean removesKeys) {
+        return table.listUniqueKeys().stream().anyMatch(key -> !key.contains(table.getShardKey()))
+                || (removesKeys
+                        && tables.stream()
+                                .anyMatch(child -> child.foreignKeys().stream()
+                                        .anyMatch(key -> key.parentName().equals(table.name())
+                                                && (key.isCrossShard()
+                                                        || (!child.name().equals(table.name())
+                                                                && hasGlobalConstraints(child, true))))));
     }
 
     /** Replaces the relation that has the name of {@code changed}. */
@@ -27,11 +30,5 @@ record Schema(List<Relation> tables, List<Relation> views) {
         return new Schema(
                 tables.stream().map(replace).toList(),
                 views.stream().map(replace).toList());
-    }
-
-    private Stream<Relation.ForeignKey> findReferences(Relation parent) {
-        return tables.stream()
-                .flatMap(table -> table.foreignKeys().stream())
-                .filter(key -> key.parentName().equals(parent.name()));
     }
 }

@@ -2,7 +2,6 @@ package io.lockstep.testing.differential;
 
 import io.lockstep.sql.SqlState;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -23,17 +22,12 @@ record StatementContext(StatementShape shape, Choices choices, RandomValues valu
     }
 
     /**
-     * Returns the SQLSTATEs with which docs/transactions.md refuses a change of {@code assignedColumns}, or a DELETE if there are none.
+     * Returns the SQLSTATEs with which docs/transactions.md refuses a change of {@code assignedColumns}.
      *
      * @param canMoveRows whether the statement has a form that may change a shard key
      */
     Set<String> listRefusals(List<TypedSql> assignedColumns, boolean canMoveRows) {
-        boolean removesKeys =
-                assignedColumns.isEmpty() || !Collections.disjoint(assignedColumns, table.getKeyColumns());
-        if (removesKeys && schema.isReferencedAcrossShards(table)) {
-            return Set.of(SqlState.FEATURE_NOT_SUPPORTED);
-        }
-        return assignedColumns.contains(table.getShardKey()) && (!canMoveRows || schema.isReferenced(table))
+        return assignedColumns.contains(table.getShardKey()) && !canMoveRows
                 ? Set.of(SqlState.INVALID_TRANSACTION_STATE)
                 : Set.of();
     }

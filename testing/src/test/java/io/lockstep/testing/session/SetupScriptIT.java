@@ -180,10 +180,12 @@ class SetupScriptIT extends TwoSessionFixture {
     }
 
     @Test
-    void refusedTruncationNamesAnAlternative() throws Exception {
+    void truncatesAParentOfOtherShardsOnlyWithItsChildren() throws Exception {
         first.execute("ALTER TABLE readings ADD upstream int REFERENCES stations");
 
-        first.assertFails("0A000", "TRUNCATE stations, readings", "Drop both tables and create them again");
+        first.assertFails("0A000", "TRUNCATE stations", "Truncate both at the same time");
+        first.execute("TRUNCATE stations, readings");
+        assertThat(first.query("SELECT count(*) FROM stations")).isEqualTo("0");
     }
 
     @Test

@@ -64,8 +64,9 @@ class ShardKeyUpdateIT extends TwoSessionFixture {
     }
 
     @Test
-    void allowsChainedMovesButNotReferencedTablesOrSingleKey() throws Exception {
-        first.assertFails("25000", bind("UPDATE accounts SET id = @ + 1 WHERE id = @"), "foreign key");
+    void allowsChainedMovesButNotOfAParentWithChildrenOrUnderSingleKey() throws Exception {
+        first.execute(bind("INSERT INTO entries (account, id) VALUES (@, 1)"));
+        first.assertFails("23503", bind("UPDATE accounts SET id = @ + 7 WHERE id = @"), "foreign key");
         first.execute("BEGIN", bind(MOVE_ROWS));
         first.execute(bind("UPDATE items SET owner = @ + 5 WHERE owner = @ + 1"));
         assertThat(first.query(bind("SELECT count(*) FROM items WHERE owner = @ + 5")))
@@ -77,15 +78,19 @@ class ShardKeyUpdateIT extends TwoSessionFixture {
     }
 
     @Test
-    void rejectsKeyChangeOfParentReferencedAcrossShards() throws Exception {
+    void changesKeyOfParentOnlyWithoutChildren() throws Exception {
         first.execute(
                 "CREATE TABLE parents (id int PRIMARY KEY)",
                 "CREATE TABLE children (id int PRIMARY KEY, parent int REFERENCES parents)",
                 "INSERT INTO parents VALUES (1)",
+                "INSERT INTO children VALUES (5, 1)",
                 "UPDATE parents SET id = 1 WHERE id = 1");
 
-        first.assertFails("0A000", "UPDATE parents SET id = 2 WHERE id = 1", "across shards");
-        first.assertFails("0A000", "INSERT INTO parents VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 2");
+        first.assertFails("23503", "UPDATE parents SET id = 2 WHERE id = 1", "children_parent_fkey");
+        first.assertFails("25000", "INSERT INTO parents VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 2");
+        first.execute("DELETE FROM children");
+        assertThat(first.query("UPDATE parents SET id = 2 WHERE id = 1 RETURNING id"))
+                .isEqualTo("2");
     }
 
     private String queryItems() throws SQLException {

@@ -148,7 +148,8 @@ class StatementBoundaryIT extends TwoSessionFixture {
         assertThat(executeUpdate("UPDATE cells SET k = abs(k), v = 1")).isEqualTo(keyCount);
 
         first.execute("CREATE TABLE links (id int PRIMARY KEY, k int, s int, FOREIGN KEY (k, s) REFERENCES cells)");
-        first.assertFails("0A000", "UPDATE cells SET s = CASE k WHEN 2 THEN 0 ELSE s END, v = 2");
+        first.execute("INSERT INTO links VALUES (1, 2, 1)");
+        first.assertFails("23503", "UPDATE cells SET s = CASE k WHEN 2 THEN 0 ELSE s END, v = 2");
         first.execute("DROP TABLE links");
         assertThat(first.query("SELECT max(v) FROM cells")).isEqualTo("1");
     }

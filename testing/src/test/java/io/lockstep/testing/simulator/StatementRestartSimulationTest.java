@@ -88,10 +88,11 @@ class StatementRestartSimulationTest extends ScriptedSimulationBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"ROLLBACK, 9", "COMMIT, ERROR 25000"})
+    @CsvSource({"ROLLBACK, 9", "COMMIT, ERROR 23503"})
     void shardKeyUpdateWaitsForAnUncommittedForeignKey(String ending, String expectedResult) {
         session.execute("SET lockstep.atomicity = 'per_key'");
-        migration.execute("BEGIN", "CREATE TABLE offers (id int PRIMARY KEY REFERENCES prices)", "TABLE offers");
+        migration.execute(
+                "BEGIN", "CREATE TABLE offers (id int PRIMARY KEY REFERENCES prices)", "INSERT INTO offers VALUES (1)");
         session.sendQuery("UPDATE prices SET id = 9 WHERE id = 1 RETURNING id");
         runForSeconds(1);
         migration.execute(ending);

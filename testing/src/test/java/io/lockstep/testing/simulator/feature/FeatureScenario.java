@@ -59,12 +59,9 @@ final class FeatureScenario {
         return run(workloadFactories);
     }
 
-    /** Runs {@link TransferWorkload}, in half of the seeds beside one other workload. */
-    ScenarioRunner.Result runTransfers() {
-        return run(
-                simulation.drawBoolean(0.5)
-                        ? List.of(TransferWorkload::new)
-                        : List.of(TransferWorkload::new, workloadFactories.getFirst()));
+    /** Runs one workload, in half of the seeds beside another. */
+    ScenarioRunner.Result runBesideOthers(Function<WorkloadContext, Workload> factory) {
+        return run(simulation.drawBoolean(0.5) ? List.of(factory) : List.of(factory, workloadFactories.getFirst()));
     }
 
     private ScenarioRunner.Result run(List<Function<WorkloadContext, Workload>> factories) {

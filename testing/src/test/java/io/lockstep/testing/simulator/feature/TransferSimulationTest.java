@@ -11,6 +11,6 @@ class TransferSimulationTest {
         ScenarioRunner.runSeeds(
                 24,
                 List.of(TransferCheck.values()),
-                seed -> new FeatureScenario(seed, /* hasSmallMemory= */ false).runTransfers());
+                seed -> new FeatureScenario(seed, /* hasSmallMemory= */ false).runBesideOthers(TransferWorkload::new));
     }
 }

@@ -1,0 +1,194 @@
+package io.lockstep.gateway.session;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.protocol.shard.StatementOptions.DeferredKey;
+import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.ForeignKey;
+import io.lockstep.sql.catalog.Namespace;
+import io.lockstep.sql.catalog.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
+import org.pcollections.PVector;
+import org.pcollections.TreePVector;
+
+/** The work on constraints that a transaction has yet to do: for the running statement, and for deferred foreign keys. */
+public final class TransactionConstraints {
+    /** A check or a referential action. */
+    public interface Step extends Supplier<LoopFuture<Void>> {}
+
+    private record DeferredCheck(DeferredKey key, Step step) {}
+
+    /**
+     * What a rollback to a savepoint restores.
+     *
+     * @param defersAll null before SET CONSTRAINTS ALL
+     * @param uncheckedKeys the keys that writes of children skip
+     */
+    private record State(
+            @Nullable Boolean defersAll,
+            PMap<DeferredKey, Boolean> modesByKey,
+            PVector<DeferredKey> uncheckedKeys,
+            PVector<DeferredCheck> checks) {
+        static final State INITIAL = new State(null, HashTreePMap.empty(), TreePVector.empty(), TreePVector.empty());
+    }
+
+    private final Session session;
+    private State state = State.INITIAL;
+    private long fencedBytes;
+
+    // The steps of the running statement. Both are null outside runSteps.
+    private @Nullable Queue<Step> actions;
+    private @Nullable Queue<Step> checks;
+
+    TransactionConstraints(Session session) {
+        this.session = session;
+    }
+
+    /**
+     * Runs {@code newActions}, then the actions that those cause, and then all their checks. A call from within one of these steps
+     * only adds to them, so a cascade of any depth needs no recursion.
+     */
+    public LoopFuture<Void> runSteps(List<Step> newActions, List<Step> newChecks) {
+        if (actions != null && checks != null) {
+            actions.addAll(newActions);
+            checks.addAll(newChecks);
+            return LoopFuture.DONE;
+        }
+        Queue<Step> actionQueue = new ArrayDeque<>(newActions);
+        Queue<Step> checkQueue = new ArrayDeque<>(newChecks);
+        actions = actionQueue;
+        checks = checkQueue;
+        return Futures.repeatWhile(
+                        () -> !actionQueue.isEmpty() || !checkQueue.isEmpty(),
+                        () -> (actionQueue.isEmpty() ? checkQueue : actionQueue)
+                                .remove()
+                                .get())
+                .whenComplete((_, _) -> {
+                    actions = null;
+                    checks = null;
+                });
+    }
+
+    /** Adds to the size of the keys that the transaction has fenced, and returns that size. */
+    public long addFencedBytes(long byteCount) {
+        fencedBytes += byteCount;
+        return fencedBytes;
+    }
+
+    public boolean isDeferred(int tableId, ForeignKey key) {
+        return key.isDeferrable()
+                && state.modesByKey.getOrDefault(
+                        new DeferredKey(tableId, key.name()),
+                        Objects.requireNonNullElse(
+                                state.defersAll, key.deferral() == ForeignKey.Deferral.INITIALLY_DEFERRED));
+    }
+
+    /** Makes writes of children skip {@code key}, until {@code check} covers them all. */
+    public void skipKey(DeferredKey key, Step check) {
+        if (!state.uncheckedKeys.contains(key)) {
+            state = new State(state.defersAll, state.modesByKey, state.uncheckedKeys.plus(key), state.checks);
+            deferCheck(key, check);
+        }
+    }
+
+    public void deferCheck(DeferredKey key, Step check) {
+        state = new State(
+                state.defersAll,
+                state.modesByKey,
+                state.uncheckedKeys,
+                state.checks.plus(new DeferredCheck(key, check)));
+    }
+
+    /** Runs SET CONSTRAINTS. */
+    public LoopFuture<Void> setModes(List<String> names, boolean isDeferred) {
+        List<DeferredKey> keys = names.stream()
+                .flatMap(name -> findKeys(name, isDeferred).stream())
+                .toList();
+        state = names.isEmpty()
+                ? new State(isDeferred, HashTreePMap.empty(), state.uncheckedKeys, state.checks)
+                : new State(
+                        state.defersAll,
+                        state.modesByKey.plusAll(Maps.toMap(keys, _ -> isDeferred)),
+                        state.uncheckedKeys,
+                        state.checks);
+        return isDeferred
+                ? LoopFuture.DONE
+                : runChecks(key -> names.isEmpty() || keys.contains(key))
+                        .thenCompose(_ -> session.coordinator().rows().flush())
+                        .thenRun(() -> state = new State(
+                                state.defersAll,
+                                state.modesByKey,
+                                names.isEmpty() ? TreePVector.empty() : state.uncheckedKeys.minusAll(keys),
+                                state.checks));
+    }
+
+    List<DeferredKey> listUncheckedKeys() {
+        return state.uncheckedKeys.isEmpty() ? List.of() : List.copyOf(state.uncheckedKeys);
+    }
+
+    LoopFuture<Void> runAllChecks() {
+        return state.checks.isEmpty() ? LoopFuture.DONE : runChecks(_ -> true);
+    }
+
+    /** Returns an action that restores the modes and the checks. */
+    Runnable createSavepoint() {
+        State saved = state;
+        return () -> state = saved;
+    }
+
+    public void reset() {
+        state = State.INITIAL;
+        fencedBytes = 0;
+    }
+
+    /** The keys stay unchecked in the options, since writes that are still queued may rely on a later one. */
+    private LoopFuture<Void> runChecks(Predicate<DeferredKey> isSelected) {
+        Map<Boolean, List<DeferredCheck>> checksBySelection =
+                state.checks.stream().collect(Collectors.partitioningBy(check -> isSelected.test(check.key)));
+        state = new State(
+                state.defersAll, state.modesByKey, state.uncheckedKeys, TreePVector.from(checksBySelection.get(false)));
+        return session.transaction()
+                .isolation()
+                .runUnrestricted(
+                        () -> Futures.forEach(requireNonNull(checksBySelection.get(true)), check -> check.step.get()));
+    }
+
+    private List<DeferredKey> findKeys(String name, boolean mustBeDeferrable) {
+        Catalog catalog = session.transaction().getCatalog();
+        Namespace namespace = new Namespace(catalog, List.of());
+        List<DeferredKey> keys = new ArrayList<>();
+        boolean exists = false;
+        for (Table table : catalog.tables()) {
+            exists |= table.listConstraintNames().stream()
+                    .map(namespace::getLocalName)
+                    .anyMatch(name::equals);
+            table.foreignKeys().stream()
+                    .filter(key -> key.isDeferrable()
+                            && namespace.getLocalName(key.name()).equals(name))
+                    .forEach(key -> keys.add(new DeferredKey(table.id(), key.name())));
+        }
+        if (!exists) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, "constraint \"" + name + "\" does not exist");
+        }
+        if (keys.isEmpty() && mustBeDeferrable) {
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name + "\" is not deferrable");
+        }
+        return keys;
+    }
+}

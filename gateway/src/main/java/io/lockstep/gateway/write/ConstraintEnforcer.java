@@ -1,0 +1,137 @@
+package io.lockstep.gateway.write;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionWork;
+import io.lockstep.gateway.transaction.ShardCall;
+import io.lockstep.pgwire.SessionMemory;
+import io.lockstep.protocol.shard.ConstraintPlan.EntryAction;
+import io.lockstep.protocol.shard.ReportedChange;
+import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.runtime.work.WorkMeter;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.packed.MeteredRows;
+import io.lockstep.sql.plan.GlobalConstraints;
+import io.lockstep.storage.PackedRows;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Enforces the {@link GlobalConstraints} of one write on the changes that its shards report. See docs/constraints.md. */
+final class ConstraintEnforcer {
+    /** The decoded changes, their entries and their keys. */
+    private static final int HEAP_BYTES_PER_CHANGE = 400;
+
+    private static final int HEAP_BYTES_PER_REPORTED_BYTE = 4;
+
+    private final Catalog catalog;
+    private final GlobalConstraints constraints;
+    private final Map<Integer, GlobalIndex> indexesById = new HashMap<>();
+
+    ConstraintEnforcer(Catalog catalog, GlobalConstraints constraints) {
+        this.catalog = catalog;
+        this.constraints = constraints;
+    }
+
+    /** Takes the reports from {@code calls}, which have succeeded. Returns the calls that the statement has gained and not sent yet. */
+    LoopFuture<List<ShardCall>> enforceOnCalls(Session session, List<ShardCall> calls) {
+        return enforceOnCalls(session, calls, UnaryOperator.identity());
+    }
+
+    /** Like {@link #enforceOnCalls(Session, List)}, for the changes that {@code editor} makes of the reported ones. */
+    LoopFuture<List<ShardCall>> enforceOnCalls(
+            Session session, List<ShardCall> calls, UnaryOperator<List<ReportedChange>> editor) {
+        if (constraints.isEmpty()) {
+            return LoopFuture.completedFuture(List.of());
+        }
+        List<byte[]> reports = calls.stream().map(ShardCall::takeReportedRows).toList();
+        SessionMemory.Allocation memory =
+                session.connection().memory().createAllocation("the changes that a constraint depends on");
+        return Futures.call(() -> {
+                    memory.resize(reports.stream()
+                            .mapToLong(ConstraintEnforcer::estimateHeapBytes)
+                            .sum());
+                    return SessionWork.compute(
+                            session,
+                            () -> Multimaps.index(editor.apply(decodeReports(reports)), ReportedChange::tableId));
+                })
+                .thenCompose(changes ->
+                        session.transaction().isolation().runUnrestricted(() -> enforceOnChanges(session, changes)))
+                .whenComplete((_, _) -> memory.release());
+    }
+
+    private static long estimateHeapBytes(byte[] report) {
+        return (long) HEAP_BYTES_PER_CHANGE * PackedRows.splitLazily(report).size()
+                + (long) HEAP_BYTES_PER_REPORTED_BYTE * report.length;
+    }
+
+    private List<ReportedChange> decodeReports(List<byte[]> reports) {
+        return reports.stream()
+                .flatMap(report -> PackedRows.decodeLazily(report, MeteredRows::decodeRow).stream())
+                .map(row -> {
+                    WorkMeter.chargeWork(HEAP_BYTES_PER_CHANGE);
+                    return ReportedChange.fromRow(row, constraints);
+                })
+                .toList();
+    }
+
+    private LoopFuture<List<ShardCall>> enforceOnChanges(
+            Session session, ListMultimap<Integer, ReportedChange> changesByTableId) {
+        List<ShardCall> entryCalls = new ArrayList<>();
+        ReferentialActions actions = new ReferentialActions(session);
+        return Futures.forEach(changesByTableId.keySet(), tableId -> {
+                    GlobalConstraints.ReportedTable table =
+                            requireNonNull(constraints.tablesById().get(tableId));
+                    List<ReportedChange> changes = changesByTableId.get(tableId);
+                    return Futures.forEach(
+                                    table.indexes(),
+                                    index -> updateEntries(session, getIndex(index), changes, entryCalls))
+                            .thenCompose(_ -> actions.addChanges(catalog, tableId, table.references(), changes));
+                })
+                .thenCompose(_ -> actions.run())
+                .thenApply(_ -> entryCalls);
+    }
+
+    GlobalIndex getIndex(Index index) {
+        return indexesById.computeIfAbsent(index.id(), _ -> new GlobalIndex(catalog, index));
+    }
+
+    /** Releases entries before it claims any, so rows may exchange their keys. The order of the keys prevents deadlocks. */
+    private static LoopFuture<Void> updateEntries(
+            Session session, GlobalIndex index, List<ReportedChange> changes, List<ShardCall> calls) {
+        return SessionWork.compute(session, () -> computeEntryChanges(index, changes))
+                .thenCompose(entriesByAction -> Futures.forEach(
+                        List.of(EntryAction.RELEASE, EntryAction.CLAIM),
+                        action -> index.enqueueAction(session, action, entriesByAction.get(action))
+                                .thenAccept(added -> added.forEach(entryCall -> calls.add(entryCall.call())))));
+    }
+
+    private static ListMultimap<EntryAction, GlobalIndex.Entry> computeEntryChanges(
+            GlobalIndex index, List<ReportedChange> changes) {
+        Map<GlobalIndex.Entry, Integer> netCounts = new LinkedHashMap<>();
+        for (ReportedChange change : changes) {
+            Stream.ofNullable(index.computeEntry(change.before()))
+                    .forEach(entry -> netCounts.merge(entry, -1, Integer::sum));
+            Stream.ofNullable(index.computeEntry(change.after()))
+                    .forEach(entry -> netCounts.merge(entry, 1, Integer::sum));
+        }
+        ListMultimap<EntryAction, GlobalIndex.Entry> entriesByAction = ArrayListMultimap.create();
+        netCounts.entrySet().stream()
+                .filter(count -> count.getValue() != 0)
+                .sorted(Comparator.comparing(count -> count.getKey().lockKey()))
+                .forEach(count -> entriesByAction.put(
+                        count.getValue() < 0 ? EntryAction.RELEASE : EntryAction.CLAIM, count.getKey()));
+        return entriesByAction;
+    }
+}

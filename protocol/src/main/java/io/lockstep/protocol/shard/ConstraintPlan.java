@@ -1,0 +1,31 @@
+package io.lockstep.protocol.shard;
+
+/** The statements with which a gateway enforces {@link io.lockstep.sql.plan.GlobalConstraints}. See docs/constraints.md. */
+public sealed interface ConstraintPlan {
+    int tableId();
+
+    /**
+     * Runs on the entries of a global unique index. Each row of the call has the packed primary key of a table row, and then
+     * its values of the index's keys.
+     */
+    record IndexEntries(int tableId, int indexId, EntryAction action) implements ConstraintPlan {}
+
+    /** What {@link IndexEntries} does for each row. */
+    enum EntryAction {
+        /** Adds the entry, or fails with 23505 if another row has it. */
+        CLAIM,
+        /** Removes the entry. */
+        RELEASE,
+        /** Returns the packed primary key of the row that has the entry, or null. */
+        FIND
+    }
+
+    /**
+     * Takes a {@link Fence} on the parent table. Each row of the call is one encoded primary key, and a call without rows
+     * fences all keys.
+     */
+    record FenceKeys(int tableId) implements ConstraintPlan {}
+
+    /** Checks the foreign key {@code keyName} for the rows of the table that the shard transaction has written. */
+    record CheckReferences(int tableId, String keyName) implements ConstraintPlan {}
+}
