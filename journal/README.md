@@ -79,6 +79,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Memory bounds of view replicas and audits](design/view-memory-bounds.md)
 - [Auditing views against their tables](design/audit.md): its distribution and pacing are **superseded** by [stored exchanges](design/audit-jobs.md)
 - [Running checksums between projectors and their consumers](design/delivery-checksums.md)
+- [Checksums from the shards' row images to the views' blocks](design/table-checksums.md)
 - [More memory and less disk for views](design/view-capacity.md)
 - [Storing views and projector output by column](design/columnar-compression.md)
 - [A parallel backup that can resume](design/parallel-backup.md)

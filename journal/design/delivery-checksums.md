@@ -14,7 +14,7 @@ None but the last was built.
 | A checksum in each frame | TLS and the files' CRCs already cover the bytes. It misses a frame that is never delivered, and a projector that computed the wrong bytes |
 | Compare the two copies of a frame that a consumer receives | Nearly free, but a consumer with a local projector, a large fan-out or a backlog receives one copy, and an absent frame has nothing to compare |
 | Sums over fixed windows of cuts | An idle cluster makes no further cut, so the last window never closes |
-| Shards hash the rows that each spine must have, and view replicas those that they apply | The only one that also catches a defect common to all projectors, and a wrong application. It needs the views' plans on the shards' write path, and treatment of prepared transactions and of each layout. It is still to do, see below |
+| Shards hash the rows that each spine must have, and view replicas those that they apply | The only one that also catches a defect common to all projectors, and a wrong application. It needs the views' plans on the shards' write path, and treatment of prepared transactions and of each layout. It was [built later](table-checksums.md) |
 | **Each side sums the frames that it has seen since it started, and the difference of the sums must never change** | Built |
 
 A sum that starts anywhere needs no stored state and no change of a format, so a restart, a copy or an upgrade cannot cause a false alarm: the producer names the first cut of its sum, and a new
@@ -33,14 +33,7 @@ for false alarms through all their faults.
 ## Measurements
 
 `ChecksumSimulationTest` alters, empties and doubles a frame, loses a price change, and alters a shard's stream to one projector. Each is named or recorded within 10 s.
-These faults were not planted on real processes.
+`ChecksumIT` plants them [on real processes](table-checksums.md#measurements).
 
 Six nodes of four cores on one 32-core virtual AMD EPYC served 94,000 reads/s and 7,000 writes/s over 5 million orders. In three alternating runs they used 188, 180 and 171 s of CPU in 10 s without the sums, and
 194, 182 and 187 s with them and the [compression of cold blocks](view-capacity.md), which were not measured separately. The ranges overlap, but every pair is higher, by 1 to 9%. The latency limits held in all runs.
-
-## What remains
-
-1. The sum of a view replica is taken when it accepts a frame, not from its tables. Summing `RowDigests.hashStoredRow` times the weight in `SortedTable`, as rows are applied, would cover the writer.
-2. For a spine that filters and projects one table, an independent consumer of the shards' streams can compute the same sum from row images with the batch executor's evaluator. As
-   differences between two cuts, such sums need no stored state either, and a consumer that uses `CutAssembler` sees prepared transactions at the right cut.
-3. `count` and `sum` are linear in the same way: the sum over groups of hash(key) times the value.

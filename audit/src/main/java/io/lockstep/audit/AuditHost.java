@@ -2,6 +2,7 @@ package io.lockstep.audit;
 
 import io.lockstep.audit.worker.AuditMemory;
 import io.lockstep.audit.worker.AuditWorker;
+import io.lockstep.audit.worker.ChangeSumJobs;
 import io.lockstep.audit.worker.RowPacer;
 import io.lockstep.audit.worker.RunningJob;
 import io.lockstep.audit.worker.WorkerContext;
@@ -70,7 +71,10 @@ public final class AuditHost {
                         new RowPacer(loop),
                         rowCounter);
                 Coordinator coordinator = lane == Service.AUDIT.lane() ? startCoordinator(context, cluster) : null;
-                RpcEndpoint.bind(runtime.network(), address, new AuditWorker(context, coordinator));
+                RpcEndpoint.bind(
+                        runtime.network(),
+                        address,
+                        new AuditWorker(context, new ChangeSumJobs(runtime, lane, cluster, memory), coordinator));
             });
         }
     }
@@ -92,6 +96,8 @@ public final class AuditHost {
         VerifyQueue verifications = new VerifyQueue(context, monitor);
         monitor.scheduleRefresh();
         new AuditScheduler(context, monitor, verifications).schedulePass();
-        return new Coordinator(verifications, monitor, new MismatchHandler(context, verifications));
+        MismatchHandler mismatches = new MismatchHandler(context, verifications);
+        new ChecksumMonitor(context, mismatches::onMismatch).scheduleRound();
+        return new Coordinator(verifications, monitor, mismatches);
     }
 }

@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reacts to a stream whose checksum differs between a projector and a consumer. It starts an audit, which names and
+ * Reacts to a checksum that differs between a projector and a consumer, or between the shards and a view replica. It starts an audit, which names and
  * quarantines any wrong rows. If that finds none, the projector's state may still be wrong, so it rebuilds the relation.
  */
 final class MismatchHandler {

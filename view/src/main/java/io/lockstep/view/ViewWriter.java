@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -283,16 +284,21 @@ final class ViewWriter {
                                 replica -> replica.quarantine(ReplicaFailures.create("the audit found a difference")));
                 responder.accept(new ViewMessage.Acknowledged());
             }
-            case ViewMessage.VerifyStorage(ReplicaId id, long position) ->
+            case ViewMessage.VerifyStorage(ReplicaId id, var phase, long position) ->
                 findRunningReplica(new PartitionKey(id.dataflowId(), id.partition()))
                         .ifPresentOrElse(
-                                replica -> replica.verifyStorage(position, responder),
+                                replica -> replica.verifyStorage(phase, position, responder),
                                 () -> responder.accept(new ViewMessage.Declined(Reason.UNAVAILABLE)));
             case ViewMessage.FindSplitKeys(ReplicaId id, int maxRangeCount) ->
                 findRunningReplica(new PartitionKey(id.dataflowId(), id.partition()))
                         .ifPresentOrElse(
                                 replica -> replica.findSplitKeys(maxRangeCount, responder),
                                 () -> responder.accept(new ViewMessage.Declined(Reason.UNAVAILABLE)));
+            case ViewMessage.FetchChecksums _ ->
+                responder.accept(new ViewMessage.Checksums(writers.stream()
+                        .map(ReplicaWriter::findChecksum)
+                        .filter(Objects::nonNull)
+                        .toList()));
             case TransferMessage.Fetch fetch -> {
                 findTransferSource(fetch).ifPresent(ViewReplica::holdForTransfer);
                 checkpointServer.onFetch(fetch, responder);

@@ -62,6 +62,7 @@ class CacheCorruptionTest {
                 GATEWAY_NODE_ID,
                 (_, onResult) -> audit.verifyStorage(
                         new ReplicaId(ViewModel.DATAFLOW_ID, 0, 0),
+                        /* maxConcurrency= */ 2,
                         ViewAuditClient.Pacer.NONE,
                         onResult::accept,
                         onResult::accept));

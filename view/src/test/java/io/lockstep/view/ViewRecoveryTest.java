@@ -4,6 +4,8 @@ import static io.lockstep.view.SimulatedViews.GATEWAY_NODE_ID;
 import static io.lockstep.view.SimulatedViews.VIEW_NODE_IDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.protocol.stream.ChangeFormat;
+import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReplicaId;
 import io.lockstep.protocol.view.RowDigests;
@@ -12,6 +14,7 @@ import io.lockstep.protocol.view.SampledRow;
 import io.lockstep.protocol.view.client.ViewAuditClient;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.DiskFile;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.simulation.BlockFileEditor;
 import io.lockstep.simulation.NetworkConditions;
 import io.lockstep.simulation.SimulatedDisk;
@@ -20,9 +23,12 @@ import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.PackedRows;
+import io.lockstep.storage.RowCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -269,6 +275,7 @@ class ViewRecoveryTest {
                 GATEWAY_NODE_ID,
                 (_, onResult) -> audit.verifyStorage(
                         REPLICA,
+                        /* maxConcurrency= */ 2,
                         ViewAuditClient.Pacer.NONE,
                         difference -> onResult.accept(difference.isEmpty()),
                         ViewRecoveryTest::throwError));
@@ -303,6 +310,48 @@ class ViewRecoveryTest {
     }
 
     @Test
+    void auditFindsADamagedBucketThatIsNeitherCachedNorReferenced() throws IOException {
+        var views = new SimulatedViews(1, SMALL_MEMORY_BYTES);
+        byte[] marker = "unreferenced".getBytes(StandardCharsets.UTF_8);
+        var payload = new ByteWriter();
+        for (long key = 1_000_000; key < 1_005_000; key++) {
+            byte[] row = RowCodec.encode(new Object[] {key == 1_000_000 ? marker : key});
+            ChangeFormat.writeChange(payload, ChangeFormat.FIRST_LOOKUP_CHANNEL, KeyCodec.encodeValue(key), row, 1);
+        }
+        long cut = views.model.getLatestCut() + 1;
+        views.appendCut(List.of(new Frame(cut, cut, 0, true, payload.toByteArray())));
+        views.simulation.runFor(Duration.ofSeconds(10));
+        views.simulation.node(0).kill();
+        views.startViewNode(0);
+        views.simulation.runFor(Duration.ofSeconds(3));
+        var audit = new ViewAuditClient(views.simulation.node(GATEWAY_NODE_ID).process(), 0);
+        Supplier<Object> verifyStorage = () -> views.call(
+                GATEWAY_NODE_ID,
+                (_, onResult) -> audit.verifyStorage(
+                        REPLICA,
+                        /* maxConcurrency= */ 1,
+                        ViewAuditClient.Pacer.NONE,
+                        difference -> onResult.accept(difference.orElse("equal")),
+                        ViewRecoveryTest::throwError));
+        assertThat(verifyStorage.get()).isEqualTo("equal");
+
+        SimulatedDisk disk = views.simulation.node(0).disk();
+        for (String name : disk.list(DIRECTORY)) {
+            try (DiskFile file = disk.open(DIRECTORY + "/" + name)) {
+                ByteBuffer content = ByteBuffer.allocate((int) file.size());
+                file.read(0, content);
+                file.write(
+                        0,
+                        ByteBuffer.wrap(new String(content.array(), StandardCharsets.ISO_8859_1)
+                                .replace("unreferenced", "UNREFERENCED")
+                                .getBytes(StandardCharsets.ISO_8859_1)));
+            }
+        }
+
+        assertThat(verifyStorage.get()).asString().contains("its storage cannot be read", "is corrupt at offset");
+    }
+
+    @Test
     void auditReplacesCorruptRootFile() throws IOException {
         var views = new SimulatedViews(1, SMALL_MEMORY_BYTES);
         views.simulation.runFor(Duration.ofSeconds(3));
@@ -311,6 +360,7 @@ class ViewRecoveryTest {
                 GATEWAY_NODE_ID,
                 (_, onResult) -> audit.verifyStorage(
                         REPLICA,
+                        /* maxConcurrency= */ 2,
                         ViewAuditClient.Pacer.NONE,
                         difference -> onResult.accept(difference.isEmpty()),
                         ViewRecoveryTest::throwError));

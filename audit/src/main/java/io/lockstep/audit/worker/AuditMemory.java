@@ -18,15 +18,22 @@ public final class AuditMemory {
     /** The last rows of finished exchanges, which spill beyond it. */
     final MemoryPool exchanges;
 
+    /** The log entries that exceed the window of their stream, and the prepare entries, while their checksum is computed. */
+    final MemoryPool checksumEntries;
+
+    final MemoryPool checksumPrepares;
+
     public AuditMemory(long totalBytes, NodeRuntime runtime) {
         MeterRegistry metrics = runtime.metrics();
         coordinators = new MemoryPool("audit_coordinators", totalBytes * 14 / 100).registerMetrics(metrics);
         workers = createWorkerPool("audit_workers", totalBytes * 27 / 100, runtime);
         backgroundWorkers = createWorkerPool("audit_background_workers", totalBytes * 8 / 100, runtime);
-        operators = new MemoryPool("audit_operators", totalBytes * 33 / 100).registerMetrics(metrics);
+        operators = new MemoryPool("audit_operators", totalBytes * 29 / 100).registerMetrics(metrics);
         backgroundOperators =
                 new MemoryPool("audit_background_operators", totalBytes * 12 / 100).registerMetrics(metrics);
         exchanges = new MemoryPool("audit_exchanges", totalBytes * 6 / 100).registerMetrics(metrics);
+        checksumEntries = createOversizePool("audit_checksum_entries", totalBytes * 3 / 100, 1, runtime);
+        checksumPrepares = new MemoryPool("audit_checksum_prepares", totalBytes / 100).registerMetrics(metrics);
     }
 
     /** Returns the pool of the digests that passes on demand collect. */
@@ -56,9 +63,13 @@ public final class AuditMemory {
 
     /** A job with wide rows takes the whole pool, and holds several rows. */
     private static MemoryPool createWorkerPool(String name, long capacityBytes, NodeRuntime runtime) {
+        return createOversizePool(name, capacityBytes, /* copyCount= */ 3, runtime);
+    }
+
+    private static MemoryPool createOversizePool(String name, long capacityBytes, int copyCount, NodeRuntime runtime) {
         return runtime.largeArrays()
                 .getPool()
-                .createOversizeSibling(name, capacityBytes, /* copyCount= */ 3)
+                .createOversizeSibling(name, capacityBytes, copyCount)
                 .registerMetrics(runtime.metrics());
     }
 }

@@ -49,14 +49,16 @@ public final class AuditWorker implements RpcEndpoint.RequestHandler {
     }
 
     private final WorkerContext context;
+    private final ChangeSumJobs changeSums;
     private final @Nullable Coordinator coordinator;
     private final Map<Long, Job> jobsById = new LinkedHashMap<>();
     private final Map<Long, Pass> passesById = new LinkedHashMap<>();
     private boolean isTickScheduled;
 
     /** Only the first worker of a node has a {@code coordinator}. */
-    public AuditWorker(WorkerContext context, @Nullable Coordinator coordinator) {
+    public AuditWorker(WorkerContext context, ChangeSumJobs changeSums, @Nullable Coordinator coordinator) {
         this.context = context;
+        this.changeSums = changeSums;
         this.coordinator = coordinator;
     }
 
@@ -110,6 +112,7 @@ public final class AuditWorker implements RpcEndpoint.RequestHandler {
                                 relationId,
                                 audit -> onOutcome.accept(new AuditMessage.Finished(audit)),
                                 error -> onOutcome.accept(new AuditMessage.Failed(error)));
+            case AuditJob.SumChanges sum -> changeSums.startJob(sum, onOutcome);
             case AuditJob.CheckReplica check -> {
                 ReplicaJob job = new ReplicaJob(context, check, onOutcome);
                 job.start();

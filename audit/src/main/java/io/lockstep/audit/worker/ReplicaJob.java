@@ -77,6 +77,7 @@ final class ReplicaJob implements RunningJob {
         steps.add(context.replicas()
                 .verifyStorage(
                         job.replica(),
+                        rangeCount,
                         (count, nextStep) -> context.continueAfter(job.isBackground(), count, nextStep),
                         difference -> {
                             storageDifference = difference.orElse(null);

@@ -38,6 +38,12 @@ public sealed interface AuditJob {
             boolean isExclusive)
             implements AuditJob {}
 
+    /** Computes from the logs of some shards what each of {@code intervals} adds to the checksum of its view partition. */
+    record SumChanges(List<Integer> shardIds, List<ChecksumInterval> intervals) implements AuditJob {}
+
+    /** The cuts after {@code afterCut} up to {@code lastCut}. */
+    record ChecksumInterval(long dataflowId, int partition, long afterCut, long lastCut) {}
+
     /** The rows that one finished job has stored for one partition. */
     record Segment(Address worker, long outputId, long byteCount, int checksum) {}
 }

@@ -55,6 +55,9 @@ public sealed interface AuditMessage extends Message {
     /** The outcome of {@link AuditJob.RunFragments} if it cannot read what {@code producer} has stored. */
     record InputLost(Address producer, SqlError error) implements AuditMessage {}
 
+    /** The outcome of {@link AuditJob.SumChanges}, by interval. A sum lacks the rows that could not be evaluated. */
+    record ChangesSummed(long[] sums, long[] skippedRowCounts) implements AuditMessage {}
+
     /** Describes the rows of a {@link Fragment.Exchange}, by partition. */
     record Stored(long outputId, long[] byteCounts, List<Integer> checksums) implements AuditMessage {}
 
@@ -69,7 +72,7 @@ public sealed interface AuditMessage extends Message {
     /** Answers {@link FetchRows}. A row may continue in the next page. */
     record ExchangePage(byte[] packedRows) implements AuditMessage {}
 
-    /** Tells the coordinator that a consumer has received other changes, up to {@code cut}, than a projector has computed. */
+    /** Tells the coordinator that two checksums of a dataflow differ, up to {@code cut}. */
     record ReportMismatch(long dataflowId, long cut, String description) implements AuditMessage {}
 
     /** Asks the coordinator for {@link Statuses}. */

@@ -55,10 +55,19 @@ public sealed interface ViewMessage extends Message {
         public static final long LEASE_NANOS = SECONDS.toNanos(10);
     }
 
-    /** Verifies a bounded part of the stored blocks, the directory and the cached values, from an opaque position that starts at 0. */
-    record VerifyStorage(ReplicaId replica, long position) implements ViewMessage {}
+    /** Verifies a bounded part of the stored blocks, the directory and the cached values, from an opaque position within a phase. */
+    record VerifyStorage(ReplicaId replica, Phase phase, long position) implements ViewMessage {
+        /** The phases are independent, and each starts at position 0. */
+        public enum Phase {
+            CLEAN_BLOCKS,
+            DIRECTORY,
+            CHANGED_BLOCKS,
+            CACHED_VALUES,
+            EVICTED_BLOCKS
+        }
+    }
 
-    /** {@code nextPosition} is 0 after the last part. A release without {@code difference} finds only {@link #DISK_DIFFERS}. */
+    /** {@code nextPosition} is 0 after the last part of the phase. {@code difference} is null if that is equal. */
     record StorageVerified(
             boolean isEqual, long nextPosition, @Nullable String difference) implements ViewMessage {
         public static final String DISK_DIFFERS = "the rows on disk differ from those in memory";
@@ -74,4 +83,10 @@ public sealed interface ViewMessage extends Message {
     record Quarantine(ReplicaId replica) implements ViewMessage {}
 
     record Acknowledged() implements ViewMessage {}
+
+    /** Asks for {@link Checksums}. */
+    record FetchChecksums() implements ViewMessage {}
+
+    /** The latest checksum of each replica of a node that has one. */
+    record Checksums(List<ReplicaChecksum> replicas) implements ViewMessage {}
 }

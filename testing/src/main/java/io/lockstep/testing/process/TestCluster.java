@@ -8,6 +8,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.io.Resources;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lockstep.cli.cluster.LocalCluster;
 import io.lockstep.cli.cluster.LocalNode;
@@ -15,6 +16,8 @@ import io.lockstep.cli.node.PropertyFiles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +53,14 @@ public final class TestCluster implements AutoCloseable {
      * no optimizing compiler, which takes half the CPU time of so short a process. They get 1500m unless the options say more.
      */
     public static TestCluster start(String... options) throws IOException {
-        return start(new TestCluster("-XX:TieredStopAtLevel=1"), ObjectArrays.concat(options, "--node-threads=2"));
+        return startWithJavaOptions("", options);
+    }
+
+    /** Like {@link #start}, with further options for the JVMs. */
+    public static TestCluster startWithJavaOptions(String javaOptions, String... options) throws IOException {
+        return start(
+                new TestCluster("-XX:TieredStopAtLevel=1 " + javaOptions),
+                ObjectArrays.concat(options, "--node-threads=2"));
     }
 
     /** Like {@link #start}, with the event loops and the compiler of a user's nodes: for tests of load, limits and races. */
@@ -106,6 +116,18 @@ public final class TestCluster implements AutoCloseable {
                 statement.execute(sql);
             }
         }
+    }
+
+    /** Returns a sample of a node's metrics. {@code series} includes its labels. */
+    public double readMetric(int nodeId, String series) throws IOException {
+        int port = LocalCluster.open(directory).nodes().get(nodeId).httpPort();
+        return Resources.readLines(
+                        URI.create("http://127.0.0.1:" + port + "/metrics").toURL(), StandardCharsets.UTF_8)
+                .stream()
+                .filter(line -> line.startsWith(series + " "))
+                .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Returns the {@code nodes} array of {@code cluster status --json}. */

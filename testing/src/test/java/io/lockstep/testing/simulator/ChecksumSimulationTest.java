@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plants faults between a shard and a view, right after a pass of the audit, and checks that the checksums of the streams reveal them. */
 class ChecksumSimulationTest {
@@ -62,9 +63,7 @@ class ChecksumSimulationTest {
         executeSql("INSERT INTO orders SELECT n, 1 + n % 5, '' FROM generate_series(1, 20) n");
         executeSql("CREATE MATERIALIZED VIEW history AS"
                 + " SELECT o.id, o.note, p.price FROM orders o JOIN products p ON p.id = o.product_id");
-        cluster.waitUntil(
-                SimulatedCluster.RECOVERY_TIMEOUT,
-                () -> executeSql("SELECT 1 FROM lockstep.audits").isEmpty() ? "no pass has finished" : "");
+        waitForNextPass();
     }
 
     @ParameterizedTest
@@ -109,6 +108,63 @@ class ChecksumSimulationTest {
         assertRepaired();
     }
 
+    /** Both replicas of the projector then agree with each other and with their consumers. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE orders SET note = 'original' WHERE id = 7",
+                "INSERT INTO orders VALUES (31, 2, 'original')"
+            })
+    void detectsAChangeThatReachesEveryProjectorAltered(String write) {
+        alterStreamsToProjectors();
+
+        executeSql(write);
+
+        assertThat(waitForFinding()).contains("missing row", "original", "unexpected row", "replaced");
+        assertRepaired();
+    }
+
+    /** The view holds neither the text nor a row per order. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT product_id, sum(id) FILTER (WHERE note = 'original') FROM orders GROUP BY product_id",
+                "SELECT p.id, o.n FROM products p LEFT JOIN (SELECT product_id, count(*) n, min(id) FROM orders"
+                        + " WHERE note <> 'replaced' GROUP BY product_id) o ON o.product_id = p.id"
+            })
+    void detectsAWrongAggregateOnWhichAllProjectorsAgree(String query) {
+        executeSql("DROP MATERIALIZED VIEW history");
+        executeSql("CREATE MATERIALIZED VIEW history AS " + query);
+        waitForNextPass();
+        alterStreamsToProjectors();
+
+        executeSql("INSERT INTO orders VALUES (31, 2, 'original')");
+
+        assertThat(waitForFinding()).contains("missing row", "unexpected row");
+        assertRepaired();
+    }
+
+    @Test
+    void keepsComparingThroughRowsThatItCannotSum() {
+        executeSql("CREATE MATERIALIZED VIEW ratios AS SELECT id, note, 10 / (product_id - 9) FROM orders");
+        writeFor(Duration.ofSeconds(5));
+        for (String write : List.of(
+                "INSERT INTO orders VALUES (31, 9, ''), (32, 1, repeat('x', 9000)), (33, 1, repeat('x', 300000))",
+                "UPDATE orders SET product_id = 2 WHERE id > 30",
+                "ALTER TABLE orders ADD COLUMN flag boolean DEFAULT true",
+                "DELETE FROM orders WHERE id BETWEEN 31 AND 33",
+                "TRUNCATE orders")) {
+            executeSql(write);
+            writeFor(Duration.ofSeconds(5));
+        }
+        double equalCount = countComparisons("equal");
+        writeFor(Duration.ofSeconds(5));
+
+        assertThat(countComparisons("skipped")).isPositive();
+        assertThat(countComparisons("equal")).isGreaterThan(equalCount + 8);
+        assertThat(executeSql(READ_FINDINGS)).isEmpty();
+    }
+
     /** The consumers take the correct frames, so a recomputation finds nothing. */
     @Test
     void rebuildsAProjectorThatOnlyItsSiblingContradicts() {
@@ -138,6 +194,7 @@ class ChecksumSimulationTest {
             writeFor(Duration.ofSeconds(7));
         }
 
+        assertThat(countComparisons("equal")).isGreaterThan(40);
         assertThat(executeSql(READ_FINDINGS)).isEmpty();
     }
 
@@ -151,6 +208,34 @@ class ChecksumSimulationTest {
                 checksum == null
                         ? null
                         : new StreamMessage.Checksum(checksum.firstCut(), checksum.lastCut(), checksum.sum() + 1));
+    }
+
+    private void waitForNextPass() {
+        int auditCount = executeSql("SELECT 1 FROM lockstep.audits").size();
+        cluster.waitUntil(
+                SimulatedCluster.RECOVERY_TIMEOUT,
+                () -> executeSql("SELECT 1 FROM lockstep.audits").size() == auditCount ? "no pass has finished" : "");
+    }
+
+    private double countComparisons(String outcome) {
+        return simulation
+                .node(0)
+                .process()
+                .metrics()
+                .counter("lockstep.audit.checksums", "outcome", outcome)
+                .count();
+    }
+
+    private void alterStreamsToProjectors() {
+        simulation.network().setInterceptor((_, destination, message) -> {
+            if (!(message instanceof ShardMessage.StreamRanges(byte[] headers, List<byte[]> payloads))
+                    || destination.nodeId() < 3) {
+                return message;
+            }
+            isPlanted |= payloads.stream().anyMatch(ChecksumSimulationTest::hasOriginalText);
+            return new ShardMessage.StreamRanges(
+                    headers, payloads.stream().map(StoredText::replaceInBytes).toList());
+        });
     }
 
     /** Edits the frames with the original text, from both replicas of the projector. */

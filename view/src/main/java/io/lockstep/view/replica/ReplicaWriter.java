@@ -7,6 +7,8 @@ import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.protocol.stream.StreamSubscriber;
 import io.lockstep.protocol.stream.Watermark;
+import io.lockstep.protocol.view.ReplicaChecksum;
+import io.lockstep.protocol.view.ReplicaId;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.view.durability.Checkpoint;
@@ -63,6 +65,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     private final CutSizeLimit cutSizeLimit;
     private final Runnable retentionTask;
     private final Checkpointer checkpointer;
+    private final ChecksumSampler checksums;
     /** The replica answers no read until it has reached this cut. */
     private long catchUpCut = Long.MAX_VALUE;
 
@@ -103,6 +106,10 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         tasks = new ReplicaTasks(context, tables, owner::onCorruption);
         input = new FrameInput(context, log, nextPosition, tasks);
         loader = new BlockLoader(context, store, tables, tasks);
+        checksums = new ChecksumSampler(
+                new ReplicaId(definition.id(), partition, context.runtime().nodeId()),
+                tables,
+                context.loop().random().nextLong());
         cutSizeLimit = new CutSizeLimit(context, tasks);
         retentionTask = context.history().createRetentionTask(tables);
         checkpointer = new Checkpointer(
@@ -131,6 +138,19 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         ticksWithoutProgress++;
         ticksWithoutChanges = Math.min(ticksWithoutChanges + 1, MIN_IDLE_TICKS);
         isVacuumDue = true;
+    }
+
+    /** Returns the checksum at the last cut that the tables have held exactly, or null if the layout has none. */
+    public @Nullable ReplicaChecksum findChecksum() {
+        // An idle replica publishes cuts without a step.
+        sampleChecksum();
+        return checksums.findLastSample();
+    }
+
+    private void sampleChecksum() {
+        if (!hasPendingChanges && nextPosition.part() == 0 && tables.getPublishedCut() >= nextPosition.cut() - 1) {
+            checksums.takeSample();
+        }
     }
 
     FanOutProgress getFanOutProgress() {
@@ -374,6 +394,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         long completeCut = findCompleteCut();
         if (!hasPendingChanges && completeCut >= origin.startCut().number() && completeCut > tables.getPublishedCut()) {
             tables.publish(completeCut);
+            sampleChecksum();
             ticksWithoutProgress = 0;
         }
         writeIfDue();

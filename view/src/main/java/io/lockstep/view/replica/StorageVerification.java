@@ -18,19 +18,14 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Answers one {@link ViewMessage.VerifyStorage} with one slice of the checks of what a scan does not read. A position is a
- * byte for the phase, three for a table or cache, and four for an index in that.
+ * Answers one {@link ViewMessage.VerifyStorage} with one slice of the checks of what a scan does not read. A position is
+ * four bytes for a table or cache, and four for an index in that.
  */
 final class StorageVerification {
     private static final int SLICE_BLOCKS = 256;
-    private static final int PHASE_SHIFT = 56;
-    private static final int TABLE_MASK = 0xFF_FFFF;
 
-    // The phases, in order.
-    private static final int CLEAN_BLOCKS = 0;
-    private static final int CHANGED_BLOCKS = 1;
-    private static final int DIRECTORY = 2;
-    private static final int CACHED_VALUES = 3;
+    /** Most buckets are resident, and skipping one costs almost nothing. */
+    private static final int EVICTED_SLICE_BLOCKS = 2048;
 
     private final ReplicaContext context;
     private final ReplicaStore store;
@@ -56,14 +51,15 @@ final class StorageVerification {
     }
 
     /** Must run as the writer of the tables. */
-    void verifySlice(long position) {
-        int tableIndex = (int) (position >>> Integer.SIZE) & TABLE_MASK;
-        switch ((int) (position >>> PHASE_SHIFT)) {
+    void verifySlice(ViewMessage.VerifyStorage.Phase phase, long position) {
+        int tableIndex = (int) (position >>> Integer.SIZE);
+        switch (phase) {
             case CLEAN_BLOCKS -> verifyCleanBlocks(new BlockSweep(position));
-            case CHANGED_BLOCKS -> verifyChangedBlocks(tableIndex, (int) position);
+            case CHANGED_BLOCKS -> verifyChangedBlocks(tableIndex, Integer.MAX_VALUE - (int) position);
             case DIRECTORY -> responder.accept(verifyDirectory((int) position));
             case CACHED_VALUES -> verifyCachedValues(tableIndex, (int) position);
-            default -> responder.accept(new ViewMessage.Declined(ViewMessage.Reason.UNAVAILABLE));
+            // A scan reads every chunk of the spine, which is the first table, but only the referenced buckets.
+            case EVICTED_BLOCKS -> verifyEvictedBlocks(new BlockSweep(Math.max(position, encodePosition(1, 0))));
         }
     }
 
@@ -71,7 +67,7 @@ final class StorageVerification {
         List<LoadedBlock> blocks =
                 sweep.collect(tables, SLICE_BLOCKS, BlockTable::findClean, block -> block.bytes().length);
         boolean isLast = sweep.isFinished(tables);
-        long nextPosition = isLast ? encodePosition(CHANGED_BLOCKS, 0, Integer.MAX_VALUE) : sweep.getPosition();
+        long nextPosition = isLast ? 0 : sweep.getPosition();
         // A checkpoint may have replaced a block in the meantime.
         runBlocking(
                 () -> store.findDifferingBlocks(blocks, isLast),
@@ -79,6 +75,18 @@ final class StorageVerification {
                         differing.stream().noneMatch(DiskBlock::isCurrent),
                         nextPosition,
                         StorageVerified.DISK_DIFFERS));
+    }
+
+    /** Reading a block verifies its checksum. */
+    private void verifyEvictedBlocks(BlockSweep sweep) {
+        List<DiskBlock> blocks = sweep.collect(
+                tables, EVICTED_SLICE_BLOCKS, BlockTable::findEvicted, block -> store.getBlockLength(block.diskId()));
+        var result = new StorageVerified(true, sweep.isFinished(tables) ? 0 : sweep.getPosition(), null);
+        if (blocks.isEmpty()) {
+            responder.accept(result);
+        } else {
+            runBlocking(() -> store.loadBlocks(blocks), _ -> result);
+        }
     }
 
     /** Verifies the last copies below {@code endIndex}, of the first table from {@code firstTable} that has any. */
@@ -89,14 +97,14 @@ final class StorageVerification {
             if (end > 0) {
                 int start = Math.max(0, end - SLICE_BLOCKS);
                 List<ChangedBlocks.StoredCopy> copies = changed.listCopies(start, end);
-                long nextPosition = encodePosition(CHANGED_BLOCKS, table, start);
+                long nextPosition = encodePosition(table, Integer.MAX_VALUE - start);
                 runBlocking(
                         () -> store.hasCorrectCopies(copies),
                         isEqual -> createResult(isEqual, nextPosition, StorageVerified.DISK_DIFFERS));
                 return;
             }
         }
-        responder.accept(verifyDirectory(0));
+        responder.accept(new StorageVerified(true, 0, null));
     }
 
     private StorageVerified verifyDirectory(int firstId) {
@@ -106,10 +114,7 @@ final class StorageVerification {
         for (int id = firstId; id < endId; id++) {
             isCorrect &= tables.getSpine().isChunkReachable(id);
         }
-        return createResult(
-                isCorrect,
-                endId == idLimit ? encodePosition(CACHED_VALUES, 0, 0) : encodePosition(DIRECTORY, 0, endId),
-                "the directory does not lead to some rows");
+        return createResult(isCorrect, endId == idLimit ? 0 : endId, "the directory does not lead to some rows");
     }
 
     private void verifyCachedValues(int cacheIndex, int firstSlot) {
@@ -131,8 +136,8 @@ final class StorageVerification {
                 nextSlot -> createResult(
                         nextSlot != CacheVerifier.DIFFERENT,
                         nextSlot < cache.getSlotCount()
-                                ? encodePosition(CACHED_VALUES, cacheIndex, nextSlot)
-                                : encodePosition(CACHED_VALUES, cacheIndex + 1, 0),
+                                ? encodePosition(cacheIndex, nextSlot)
+                                : encodePosition(cacheIndex + 1, 0),
                         "a cached value differs from its rows"));
     }
 
@@ -159,7 +164,7 @@ final class StorageVerification {
         return isEqual ? new StorageVerified(true, nextPosition, null) : new StorageVerified(false, 0, difference);
     }
 
-    private static long encodePosition(int phase, int tableIndex, int index) {
-        return ((long) phase << PHASE_SHIFT) + ((long) tableIndex << Integer.SIZE) + index;
+    private static long encodePosition(int tableIndex, int index) {
+        return ((long) tableIndex << Integer.SIZE) + index;
     }
 }

@@ -234,7 +234,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     }
 
     /** Answers {@link ViewMessage.VerifyStorage}. */
-    public void verifyStorage(long position, Consumer<Message> responder) {
+    public void verifyStorage(ViewMessage.VerifyStorage.Phase phase, long position, Consumer<Message> responder) {
         ReplicaWriter running = requireNonNull(findWriter());
         var verification = new StorageVerification(
                 context,
@@ -242,7 +242,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                 running,
                 responder,
                 cause -> responder.accept(handleVerificationFailure(running, cause)));
-        running.getTasks().runWithTables(() -> verification.verifySlice(position));
+        running.getTasks().runWithTables(() -> verification.verifySlice(phase, position));
     }
 
     /** The replica must have a writer. An index is not divided unless {@link IndexLayout#storesViewRows}. */
@@ -356,7 +356,13 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         return new LoadedState(
                 origin,
                 checkpoint,
-                new IndexTables(layout, context.memory().getReclaimer(), store, checkpoint.tables(), oldestCut));
+                new IndexTables(
+                        layout,
+                        definition.viewPartitions(),
+                        context.memory().getReclaimer(),
+                        store,
+                        checkpoint.tables(),
+                        oldestCut));
     }
 
     private void startWriter(LoadedState loaded) {

@@ -162,6 +162,11 @@ final class BlockEditor {
         BlockFormat.finishEdit(block, lastCut, gapStart, entryBytes);
     }
 
+    /** Returns whether the last search has found {@link #entry}, which an edit then replaces. */
+    boolean hasFoundEntry() {
+        return replacedBytes > 0;
+    }
+
     int getEntryBytes() {
         return entryBytes;
     }

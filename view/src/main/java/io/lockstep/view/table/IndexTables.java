@@ -2,6 +2,7 @@ package io.lockstep.view.table;
 
 import com.google.common.base.Ascii;
 import io.lockstep.protocol.cluster.MergedCuts;
+import io.lockstep.protocol.layout.ChecksumTerm;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
@@ -50,6 +51,7 @@ public final class IndexTables {
     private final List<VersionedTable> tables;
     private final BlockSource blockSource;
     private final WriteQuota quota;
+    private final AppliedChecksum checksum;
     private final LongAdder readCost = new LongAdder();
     private final ReadFailureTracker readFailures = new ReadFailureTracker();
     private final List<Runnable> publicationListeners = new CopyOnWriteArrayList<>();
@@ -65,6 +67,7 @@ public final class IndexTables {
     /** Restores the tables from {@code manifests}, in the order of {@link #listTables}, with all blocks evicted. Any thread may call it. */
     public IndexTables(
             IndexLayout layout,
+            int viewPartitionCount,
             EpochReclaimer reclaimer,
             BlockSource blockSource,
             List<TableManifest> manifests,
@@ -72,6 +75,9 @@ public final class IndexTables {
         this.layout = layout;
         this.blockSource = blockSource;
         quota = new WriteQuota(blockSource);
+        checksum = new AppliedChecksum(
+                ChecksumTerm.listTerms(layout, viewPartitionCount),
+                layout.lookups().size());
         overflow = new OverflowTable(reclaimer, quota, manifests.getLast());
         boolean isDescending =
                 !layout.keys().isEmpty() && layout.keys().getFirst().descending();
@@ -81,12 +87,13 @@ public final class IndexTables {
                 manifests.get(0),
                 layout.keys().size() == 1 ? BlockKind.ROW_CHUNKS : BlockKind.PAGE_CHUNKS,
                 isDescending);
+        spine.checksum = checksum;
         rangeErrors = new SortedTable(reclaimer, quota, manifests.get(1), BlockKind.PAGE_CHUNKS, isDescending);
         partitionErrors = new SortedTable(reclaimer, quota, manifests.get(2), BlockKind.PAGE_CHUNKS, false);
         List<VersionedTable> restored = new ArrayList<>(List.of(spine, rangeErrors, partitionErrors));
         lookups = new LookupTable[layout.lookups().size()];
         for (List<Integer> group : LookupTable.groupLookups(layout)) {
-            var table = new LookupTable(reclaimer, quota, overflow, manifests.get(restored.size()), group);
+            var table = new LookupTable(reclaimer, quota, overflow, checksum, manifests.get(restored.size()), group);
             restored.add(table);
             if (!isDescending
                     && !layout.keys().isEmpty()
@@ -176,6 +183,10 @@ public final class IndexTables {
     }
 
     // Only the writer calls the methods below.
+
+    public AppliedChecksum getChecksum() {
+        return checksum;
+    }
 
     /** Returns the evicted blocks that the writer needs. The caller loads them and clears the set. */
     public Set<DiskBlock> getMissingBlocks() {

@@ -36,7 +36,9 @@ public final class LookupTable extends EntryTable {
     final int memberCount;
 
     private final int[] membersByLookupIndex;
+    private final int[] channelsByMember;
     private final OverflowTable overflow;
+    private final AppliedChecksum checksum;
     private final byte[] emptyRow;
     private final ByteWriter noFences = new ByteWriter(0);
     private volatile int bucketCount;
@@ -46,10 +48,15 @@ public final class LookupTable extends EntryTable {
             EpochReclaimer reclaimer,
             WriteQuota quota,
             OverflowTable overflow,
+            AppliedChecksum checksum,
             TableManifest manifest,
             List<Integer> lookupIndexes) {
         super(reclaimer, BlockKind.ofBuckets(lookupIndexes.size()), quota, manifest);
         this.overflow = overflow;
+        this.checksum = checksum;
+        channelsByMember = lookupIndexes.stream()
+                .mapToInt(index -> ChangeFormat.FIRST_LOOKUP_CHANNEL + index)
+                .toArray();
         membersByLookupIndex = IntStream.rangeClosed(0, lookupIndexes.getLast())
                 .map(lookupIndexes::indexOf)
                 .toArray();
@@ -210,6 +217,12 @@ public final class LookupTable extends EntryTable {
         if (getMemberRowLength(bytes, memberStart) > 0
                 && OverflowTable.isReference(bytes, memberStart + MEMBER_HEADER_BYTES)) {
             overflow.removeReference(bytes, memberStart + MEMBER_HEADER_BYTES, cut);
+        }
+        if (getMemberRowLength(bytes, memberStart) >= 0) {
+            checksum.addRow(channelsByMember[member], previous, memberStart + MEMBER_HEADER_BYTES, memberEnd, -1);
+        }
+        if (!isRemoval) {
+            checksum.addRow(channelsByMember[member], change, change.rowStart, change.rowEnd, 1);
         }
         int valueLength = change.rowEnd - change.rowStart;
         int rowLength = memberStart - rowStart + MEMBER_HEADER_BYTES + valueLength + rowEnd - memberEnd;

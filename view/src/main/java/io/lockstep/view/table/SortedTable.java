@@ -1,5 +1,6 @@
 package io.lockstep.view.table;
 
+import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.work.BackgroundScheduler;
@@ -40,6 +41,11 @@ public final class SortedTable extends EntryTable {
     @Nullable
     LookupTable leadingKeyLookup;
 
+    /** Null for a table of errors. */
+    @Nullable
+    AppliedChecksum checksum;
+
+    private final EntryCursor addedEntry = new EntryCursor();
     private final SearchKey[] batchKeys = new SearchKey[ChangeQueue.BATCH_SIZE];
     private final int[] leadingValueEnds = new int[ChangeQueue.BATCH_SIZE];
     private final int[] unlocatedIndexes = new int[ChangeQueue.BATCH_SIZE];
@@ -283,7 +289,7 @@ public final class SortedTable extends EntryTable {
             recordInsertion(change.getEntryLength());
             newEntry.writeBytes(change.bytes, change.entryStart, change.getEntryLength());
         } while (next < count && newEntry.size() < maxEntryBytes && continuesInsertion(next, block, cut));
-        editor.replaceEntry(newEntry.array(), 0, newEntry.size(), cut, retention);
+        replaceEntry(newEntry.array(), 0, newEntry.size(), cut);
         return next - index;
     }
 
@@ -309,8 +315,29 @@ public final class SortedTable extends EntryTable {
                 || !BlockFormat.isWithinFences(block, batchKeys[index + 1])) {
             return false;
         }
-        editor.replaceEntry(insertion.bytes, insertion.entryStart, insertion.entryEnd, cut, retention);
+        replaceEntry(insertion.bytes, insertion.entryStart, insertion.entryEnd, cut);
         return true;
+    }
+
+    /** Puts a range of entries in the position that {@link #editor} has found, and updates the checksum from those same bytes. */
+    private void replaceEntry(byte[] source, int from, int to, long cut) {
+        if (checksum != null) {
+            EntryCursor replaced = editor.entry;
+            if (editor.hasFoundEntry()) {
+                checksum.addRow(
+                        ChangeFormat.SPINE_CHANNEL, replaced, replaced.rowStart, replaced.rowEnd, -replaced.weight);
+            }
+            for (addedEntry.open(source, from, to); addedEntry.nextEntry(); ) {
+                checksum.addRow(
+                        ChangeFormat.SPINE_CHANNEL,
+                        addedEntry,
+                        addedEntry.rowStart,
+                        addedEntry.rowEnd,
+                        addedEntry.weight);
+            }
+            addedEntry.close();
+        }
+        editor.replaceEntry(source, from, to, cut, retention);
     }
 
     /** Splits or removes the chunk that has just been edited, and returns true, or else considers a vacuum. */
@@ -361,7 +388,7 @@ public final class SortedTable extends EntryTable {
         if (weight > 0) {
             change.writeVersion(newEntry, weight, cut);
         }
-        editor.replaceEntry(newEntry.array(), 0, newEntry.size(), cut, retention);
+        replaceEntry(newEntry.array(), 0, newEntry.size(), cut);
         return 1;
     }
 

@@ -56,8 +56,8 @@ final class TestTables implements BlockSource {
     TestTables(IndexLayout layout, EpochReclaimer reclaimer) {
         this.reclaimer = reclaimer;
         arena = reclaimer.getArena();
-        tables =
-                new IndexTables(layout, reclaimer, this, IndexTables.createEmptyManifests(layout), ViewModel.START_CUT);
+        tables = new IndexTables(
+                layout, 1, reclaimer, this, IndexTables.createEmptyManifests(layout), ViewModel.START_CUT);
     }
 
     @Override

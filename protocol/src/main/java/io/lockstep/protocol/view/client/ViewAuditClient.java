@@ -8,12 +8,14 @@ import io.lockstep.protocol.view.CutPreference;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
+import io.lockstep.protocol.view.ReplicaChecksum;
 import io.lockstep.protocol.view.ReplicaId;
 import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.protocol.view.SampledRow;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.protocol.view.ViewMessage.Reason;
+import io.lockstep.protocol.view.ViewMessage.VerifyStorage.Phase;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
@@ -27,14 +29,16 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.storage.PackedRows;
 import io.lockstep.storage.RowCodec;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Inspects one specific replica through its ordinary read path. The caller holds a pin on the cut. Each operation ends
@@ -138,10 +142,27 @@ public final class ViewAuditClient {
 
     /** Reports the first difference in what a digest does not read: the stored blocks, the directory and the cached values. */
     public Cancellable verifyStorage(
-            ReplicaId replica, Pacer pacer, Consumer<Optional<String>> onSuccess, Consumer<SqlError> onError) {
+            ReplicaId replica,
+            int maxConcurrency,
+            Pacer pacer,
+            Consumer<Optional<String>> onSuccess,
+            Consumer<SqlError> onError) {
         Operation operation = new Operation(replica, pacer, onError);
-        verifyBlocks(operation, 0, onSuccess);
+        StorageCheck check = new StorageCheck(operation, onSuccess);
+        for (int i = 0; i < maxConcurrency; i++) {
+            check.startNextPhase();
+        }
         return operation;
+    }
+
+    /** Passes null to {@code onDone} if the node does not answer in time. */
+    public void fetchChecksums(int nodeId, long timeoutNanos, Consumer<@Nullable List<ReplicaChecksum>> onDone) {
+        rpc.call(
+                Service.VIEW.addressOn(nodeId),
+                new ViewMessage.FetchChecksums(),
+                timeoutNanos,
+                response -> onDone.accept(((ViewMessage.Checksums) response).replicas()),
+                () -> onDone.accept(null));
     }
 
     /** Makes the replica stop serving, discard its state and copy a sibling. Without one, the controller rebuilds. */
@@ -217,20 +238,38 @@ public final class ViewAuditClient {
                 });
     }
 
-    private void verifyBlocks(Operation operation, long position, Consumer<Optional<String>> onSuccess) {
-        operation.sendRequest(new ViewMessage.VerifyStorage(operation.replica, position), response -> {
-            var result = (ViewMessage.StorageVerified) response;
-            if (result.isEqual() && result.nextPosition() != 0) {
-                operation.pacer.continueAfter(
-                        ROWS_PER_STORAGE_SLICE, () -> verifyBlocks(operation, result.nextPosition(), onSuccess));
-            } else {
-                onSuccess.accept(
-                        result.isEqual()
-                                ? Optional.empty()
-                                : Optional.of(Objects.requireNonNullElse(
-                                        result.difference(), ViewMessage.StorageVerified.DISK_DIFFERS)));
+    /** Runs the phases of a verification, and stops at the first difference. */
+    private static final class StorageCheck {
+        private final Operation operation;
+        private final Consumer<Optional<String>> onSuccess;
+        private final Queue<Phase> unstartedPhases = new ArrayDeque<>(List.of(Phase.values()));
+        private int unfinishedCount = unstartedPhases.size();
+
+        StorageCheck(Operation operation, Consumer<Optional<String>> onSuccess) {
+            this.operation = operation;
+            this.onSuccess = onSuccess;
+        }
+
+        void startNextPhase() {
+            if (!unstartedPhases.isEmpty()) {
+                verifySlice(unstartedPhases.remove(), 0);
             }
-        });
+        }
+
+        private void verifySlice(Phase phase, long position) {
+            operation.sendRequest(new ViewMessage.VerifyStorage(operation.replica, phase, position), response -> {
+                var result = (ViewMessage.StorageVerified) response;
+                if (result.isEqual() && result.nextPosition() != 0) {
+                    operation.pacer.continueAfter(
+                            ROWS_PER_STORAGE_SLICE, () -> verifySlice(phase, result.nextPosition()));
+                } else if (result.isEqual() && --unfinishedCount > 0) {
+                    startNextPhase();
+                } else {
+                    operation.cancel();
+                    onSuccess.accept(Optional.ofNullable(result.difference()));
+                }
+            });
+        }
     }
 
     private static byte[] encodeShape(ReplicaId replica, int columnCount, RowEncoding encoding) {
