@@ -72,7 +72,7 @@ class AutomaticPartitionsTest {
     }
 
     @Test
-    void dataflowsShareHalfOfTheReplicaSets() {
+    void dataflowsShareFewReplicaSets() {
         startCluster(12, _ -> ControllerCluster.ALL_ROLES);
         List.of("w", "x", "y").forEach(name -> cluster.createView(name, tableScan));
 
@@ -128,6 +128,24 @@ class AutomaticPartitionsTest {
         runForSeconds(20);
 
         assertThat(getDataflow("v")).isEqualTo(original);
+    }
+
+    @Test
+    void pairIsRepairedOnlyIfBothOfItsNodesAreSlow() {
+        startCluster(12, _ -> ControllerCluster.ALL_ROLES);
+        runForSeconds(70);
+        List<Integer> pair = getDataflow("v").projectorNodeIds().getFirst();
+        assertThat(pair).doesNotContainAnyElementsOf(cluster.getMetadata().controller().voters());
+        runAtHalfSpeed(pair.subList(0, 1), 40);
+        runAtHalfSpeed(pair, 15);
+        assertThat(getDataflow("v").projectorNodeIds()).containsOnly(pair);
+
+        runAtHalfSpeed(pair, 15);
+        List<Integer> repaired = getDataflow("v").projectorNodeIds().getFirst();
+        assertThat(repaired).hasSize(2).filteredOn(pair::contains).hasSize(1);
+
+        runForSeconds(120);
+        assertThat(getDataflow("v").projectorNodeIds()).containsOnly(repaired);
     }
 
     @Test
@@ -187,6 +205,13 @@ class AutomaticPartitionsTest {
 
     private static long countReplicaSets(Dataflow dataflow) {
         return dataflow.projectorNodeIds().stream().distinct().count();
+    }
+
+    private void runAtHalfSpeed(List<Integer> nodeIds, int seconds) {
+        for (int step = 0; step < 10 * seconds; step++) {
+            nodeIds.forEach(nodeId -> cluster.simulation.node(nodeId).pauseFor(Duration.ofMillis(50)));
+            cluster.simulation.runFor(Duration.ofMillis(100));
+        }
     }
 
     /** Writes keep the cuts coming, so that the start cuts expire. */

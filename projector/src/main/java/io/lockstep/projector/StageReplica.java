@@ -262,12 +262,12 @@ final class StageReplica implements OperatorResources {
             return;
         }
         minimumCopiedCut = stage == null ? definition.startCut().number() : stage.completedCut() + 1;
-        LOG.warn(
-                "Dropping {} of {}, which cannot compute cut {}",
-                id,
-                definition.relationName(),
-                minimumCopiedCut,
-                cause);
+        if (stage == null && cause instanceof InputUnavailableException) {
+            // Every replica that a move adds starts like this.
+            LOG.info("Copying {} of {}: {}", id, definition.relationName(), cause.getMessage());
+        } else {
+            LOG.warn("Dropping {} of {}, which cannot compute cut {}", id, definition.relationName(), minimumCopiedCut, cause);
+        }
         status = new Status(
                 null,
                 null,

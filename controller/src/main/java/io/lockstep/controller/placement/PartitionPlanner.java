@@ -111,6 +111,15 @@ public final class PartitionPlanner {
         return layout;
     }
 
+    /** Returns the projector layout {@code current} with a node at full capacity in each of {@code slowSets}, where there is one. */
+    public static List<List<Integer>> replaceSlowProjectors(
+            ClusterMetadata metadata, List<List<Integer>> current, List<List<Integer>> slowSets) {
+        ReplicaPlacer placer = createPlacer(metadata, Role.PROJECTOR, current);
+        return current.stream()
+                .map(nodeIds -> slowSets.contains(nodeIds) ? placer.replaceSlowNode(nodeIds, 1) : nodeIds)
+                .toList();
+    }
+
     /** Returns whether {@link #balanceReads} would move a node. */
     public static boolean areReadsImbalanced(List<List<Integer>> layout, long[] loads) {
         return findReplicaMove(layout, loads) != null;
@@ -157,6 +166,9 @@ public final class PartitionPlanner {
                 .descriptor()
                 .roles()
                 .size();
-        return 2 * roleCount + (metadata.controller().leaderId() == nodeId ? 1 : 0);
+        // Every cut waits for the controller's voters.
+        return 3 * roleCount
+                + (metadata.controller().targetVoters().contains(nodeId) ? 1 : 0)
+                + (metadata.controller().leaderId() == nodeId ? 1 : 0);
     }
 }

@@ -125,6 +125,11 @@ final class ReplicaPlacer {
 
     /** Returns the voters {@code current} with one slow node replaced, if every majority has one and the zone spread allows it. */
     List<Integer> replaceSlowMajority(List<Integer> current) {
+        return replaceSlowNode(current, current.size() / 2 + 1);
+    }
+
+    /** Like {@link #replaceSlowMajority}, if fewer than {@code minFastCount} nodes are not slow. Prefers targets with few replicas. */
+    List<Integer> replaceSlowNode(List<Integer> current, int minFastCount) {
         if (!current.stream().allMatch(this::isUp)) {
             return current;
         }
@@ -132,11 +137,11 @@ final class ReplicaPlacer {
                 .filter(nodeId -> getNode(nodeId).isSlow())
                 .sorted(byLoad.reversed())
                 .toList();
-        for (Integer source : current.size() - slowIds.size() > current.size() / 2 ? List.<Integer>of() : slowIds) {
+        for (Integer source : current.size() - slowIds.size() >= minFastCount ? List.<Integer>of() : slowIds) {
             List<Integer> result = new ArrayList<>(current);
             result.remove(/* element */ source);
             Multiset<String> zones = countZones(result);
-            for (int target : candidateIds) {
+            for (int target : ImmutableList.sortedCopyOf(byLoad, candidateIds)) {
                 if (!current.contains(target)
                         && isUp(target)
                         && getNode(target).capacityPercent() == 100

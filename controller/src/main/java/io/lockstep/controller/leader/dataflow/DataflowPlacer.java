@@ -39,6 +39,7 @@ public final class DataflowPlacer {
     private final RebalancingGate rebalancing;
     private final PartitionCountUpdater partitionCounts;
     private final ProjectorBalancer balancer;
+    private final SlowSetMonitor slowProjectors = new SlowSetMonitor();
     private @Nullable LayoutInputs plannedInputs;
 
     private record LayoutInputs(
@@ -114,6 +115,7 @@ public final class DataflowPlacer {
     void updateTargetLayouts() {
         updateLayouts(rebalancing.isOpen());
         balanceReadLoad();
+        replaceSlowProjectors();
         balancer.balanceLoads();
     }
 
@@ -192,6 +194,16 @@ public final class DataflowPlacer {
                     Role.VIEW,
                     PartitionPlanner.balanceReads(metadata, layout, loads),
                     "their rows read per second are " + Arrays.toString(loads));
+        }
+    }
+
+    /** One fast replica is enough, because consumers take each frame from the first that sends it. */
+    private void replaceSlowProjectors() {
+        ClusterMetadata metadata = uncommitted.metadata().current();
+        List<List<Integer>> layout = getLayout(Role.PROJECTOR);
+        List<List<Integer>> slowSets = slowProjectors.pollSlowSets(metadata, layout, uncommitted.loop().nowNanos());
+        if (!slowSets.isEmpty()) {
+            setLayout(Role.PROJECTOR, PartitionPlanner.replaceSlowProjectors(metadata, layout, slowSets), "the nodes " + slowSets + " are slow");
         }
     }
 

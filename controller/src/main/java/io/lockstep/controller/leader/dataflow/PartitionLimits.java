@@ -84,8 +84,8 @@ public final class PartitionLimits {
         long projectorCount = countReplicas(
                 metadata, node, Role.PROJECTOR, settings.chosenProjectorPartitions(), settings.projectorReplicas());
         if (settings.projectorPartitions() == ClusterSettings.AUTOMATIC) {
-            // Half of the replica sets may run all partitions.
-            projectorCount = Math.min(settings.chosenProjectorPartitions(), 2 * projectorCount);
+            // A third of the replica sets may run all partitions.
+            projectorCount = Math.min(settings.chosenProjectorPartitions(), 3 * projectorCount);
         }
         return Math.max(0, viewCount - 1) * VIEW_REPLICA_BYTES
                 + Math.max(0, projectorCount - 1) * PROJECTOR_REPLICA_BYTES

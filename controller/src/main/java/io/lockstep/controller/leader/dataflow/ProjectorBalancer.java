@@ -66,12 +66,12 @@ final class ProjectorBalancer {
         contractionTimer = new ConditionTimer(uncommitted);
     }
 
-    /** Returns the span of a new dataflow. Only half of the sets are homes, because each home receives every log entry. */
+    /** Returns the span of a new dataflow. Few sets are homes, because each home receives every log entry. */
     ProjectorSpan chooseInitialSpan(DataflowDefinition definition, int viewReplicaCount) {
         if (!isAutomatic()) {
             return ProjectorSpan.createFull(definition);
         }
-        int[] weights = new int[Math.max(1, getSetCount() / 2)];
+        int[] weights = new int[Math.ceilDiv(3 * getSetCount(), 8)];
         for (Dataflow other :
                 weights.length == 1 ? List.<Dataflow>of() : metadata.dataflows().values()) {
             boolean isReplaced = other.indexId() == definition.indexId() || other.indexId() == definition.relationId();
