@@ -169,7 +169,7 @@ final class ProjectorWorker {
 
     private ProjectorServices createServices(Resources resources, int lane) {
         RpcEndpoint rpc = RpcEndpoint.bindClient(runtime.network(), lane);
-        var cache = new StateCache(store, resources.cacheBudget());
+        var cache = new StateCache(store, resources.cacheBudget(), loop);
         var publisher = new StreamPublisher(rpc.endpoint());
         var stepTimers = new StepTimers(runtime.metrics(), loop, cluster.cutArrivals());
         // The cache leaves a quarter of the role's memory, and a write holds a copy of its state and frames.

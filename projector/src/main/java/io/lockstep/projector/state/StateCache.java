@@ -1,5 +1,7 @@
 package io.lockstep.projector.state;
 
+import io.lockstep.runtime.EventLoop;
+
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.StateReader;
 import java.util.LinkedHashSet;
@@ -17,13 +19,15 @@ public final class StateCache {
     private final StateReader store;
     private final CacheBudget budget;
     private final PagePool pagePool;
+    private final StatePreloader preloader;
     private final SequencedSet<RecordPage> pages = new LinkedHashSet<>();
     private final SequencedSet<RecordPage> sparsePages = new LinkedHashSet<>();
     private final ByteWriter buffer = new ByteWriter();
     private long usedBytes;
     private long reportedBytes;
 
-    public StateCache(StateReader store, CacheBudget budget) {
+    public StateCache(StateReader store, CacheBudget budget, EventLoop loop) {
+        preloader = new StatePreloader(this, loop);
         this.store = store;
         this.budget = budget;
         pagePool = new PagePool(Math.min(budget.getGuaranteedBytes() / FREE_PAGES_SHARE, MAX_FREE_PAGES_BYTES));
@@ -74,8 +78,13 @@ public final class StateCache {
         return store;
     }
 
-    void scanStored(byte[] from, byte[] to, StateReader.EntryVisitor visitor) {
-        store.scan(from, to, false, visitor);
+    StatePreloader preloader() {
+        return preloader;
+    }
+
+    /** Returns whether more records can be preloaded without displacing those in use. */
+    boolean hasSpareCapacity() {
+        return usedBytes < budget.computeLimitBytes(reportedBytes) / 8 * 7;
     }
 
     PagePool pagePool() {

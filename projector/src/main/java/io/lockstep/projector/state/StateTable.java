@@ -1,5 +1,13 @@
 package io.lockstep.projector.state;
 
+import io.lockstep.storage.ByteKey;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashSet;
+
+import java.util.Set;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hashing;
@@ -13,14 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A map from key bytes to value bytes, for one operator: the stored keys, of which the stage caches some as records. */
 public final class StateTable {
-    /** Scanning a record costs about a tenth of reading it by key, so preloading at most doubles the cost of the misses. */
-    private static final int MISSES_PER_PRELOAD = 16;
-
-    private static final int MAX_PRELOADS_PER_BATCH = 4;
-
-    /** About 128 small records. */
-    private static final int PRELOAD_BYTES = 6 << 10;
-
     /** A longer key is replaced by its digest, behind a byte that starts no encoded key. */
     private static final int MAX_KEY_BYTES = 1 << 10;
 
@@ -39,7 +39,8 @@ public final class StateTable {
     /** Every stored key below this one is cached. Null once preloading has finished, or an eviction has ended it. */
     private byte @Nullable [] nextPreloadKey;
 
-    private int missesSincePreload;
+    /** The deleted keys that a running scan may still have seen. Null while there is no scan. */
+    private @Nullable Set<ByteKey> keysEvictedDuringScan;
 
     StateTable(StageState state, int tableIndex, byte[] prefix, int initialCapacity, @Nullable ValueFormat format) {
         this.state = state;
@@ -130,10 +131,45 @@ public final class StateTable {
             addRecordIfAbsent(storeKeys.get(i), values.get(i).length == 0 ? null : values.get(i));
         }
         state.cache().countReadAhead(values.size());
-        for (int count = Math.min(values.size() / MISSES_PER_PRELOAD, MAX_PRELOADS_PER_BATCH);
-                count > 0 && nextPreloadKey != null;
-                count--) {
-            preloadRecords(nextPreloadKey);
+        requestPreloading();
+    }
+
+    /** Returns the first key of the next {@link StatePreloader.Batch}, or null if preloading has ended. */
+    byte @Nullable [] startPreloadBatch() {
+        keysEvictedDuringScan = nextPreloadKey == null || state.isClosed() ? null : new HashSet<>();
+        return keysEvictedDuringScan == null ? null : nextPreloadKey;
+    }
+
+    byte[] getEndKey() {
+        return KeyCodec.prefixEnd(prefix);
+    }
+
+    /**
+     * Caches {@code batch}, which is null after a failure, and returns whether another should follow. A modified record stays
+     * cached until it is written, so the batch is current for every key that is not cached and was not evicted meanwhile.
+     */
+    boolean finishPreloadBatch(StatePreloader.@Nullable Batch batch) {
+        Set<ByteKey> evictedKeys = requireNonNull(keysEvictedDuringScan);
+        keysEvictedDuringScan = null;
+        if (batch == null || nextPreloadKey == null || state.isClosed()) {
+            nextPreloadKey = null;
+            return false;
+        }
+        // Ends the preloading if a record is malformed.
+        nextPreloadKey = null;
+        for (int i = 0; i < batch.keys().size(); i++) {
+            if (evictedKeys.isEmpty() || !evictedKeys.contains(new ByteKey(batch.keys().get(i)))) {
+                addRecordIfAbsent(batch.keys().get(i), batch.values().get(i));
+            }
+        }
+        nextPreloadKey = batch.nextKey();
+        hasUncachedKeys = nextPreloadKey != null;
+        return hasUncachedKeys;
+    }
+
+    private void requestPreloading() {
+        if (nextPreloadKey != null && keysEvictedDuringScan == null) {
+            state.cache().preloader().addTable(this);
         }
     }
 
@@ -166,9 +202,13 @@ public final class StateTable {
         long indexBytes = index.getSizeBytes();
         index.remove(computeHash(address), address);
         state.cache().addUsedBytes(index.getSizeBytes() - indexBytes);
-        if (RecordHeader.getValueLength(state.arena().getBytes(address), RecordArena.getOffset(address)) > 0) {
+        byte[] page = state.arena().getBytes(address);
+        int offset = RecordArena.getOffset(address);
+        if (RecordHeader.getValueLength(page, offset) > 0) {
             hasUncachedKeys = true;
             nextPreloadKey = null;
+        } else if (keysEvictedDuringScan != null) {
+            keysEvictedDuringScan.add(new ByteKey(toStoreKey(page, offset + RecordHeader.BYTES, RecordHeader.getKeyLength(page, offset))));
         }
     }
 
@@ -191,26 +231,8 @@ public final class StateTable {
     private long load(long hash, byte[] key, int keyOffset, int keyLength) {
         checkArgument(keyLength <= MAX_KEY_BYTES, "a key of %s bytes was not shortened", keyLength);
         long address = addRecord(hash, key, keyOffset, keyLength, readStored(key, keyOffset, keyLength));
-        if (nextPreloadKey != null && ++missesSincePreload == MISSES_PER_PRELOAD) {
-            missesSincePreload = 0;
-            preloadRecords(nextPreloadKey);
-        }
+        requestPreloading();
         return address;
-    }
-
-    /** The store is current for every key that is not cached, because a modified record stays cached until it is written. */
-    private void preloadRecords(byte[] startKey) {
-        long limitBytes = state.getLoadedBytes() + PRELOAD_BYTES;
-        nextPreloadKey = null;
-        state.cache().scanStored(startKey, KeyCodec.prefixEnd(prefix), (storeKey, stored) -> {
-            if (state.getLoadedBytes() >= limitBytes) {
-                nextPreloadKey = storeKey;
-                return false;
-            }
-            addRecordIfAbsent(storeKey, stored);
-            return true;
-        });
-        hasUncachedKeys = nextPreloadKey != null;
     }
 
     private void addRecordIfAbsent(byte[] storeKey, byte @Nullable [] stored) {

@@ -20,7 +20,7 @@ class StateQueueTest {
         RandomGenerator random = node.start().loop(0).random();
         StateStore store = node.stateStores().open("state");
         var budget = new CacheBudget(CACHE_BYTES, 1);
-        var cache = new StateCache(store, budget);
+        var cache = new StateCache(store, budget, node.process().loop(0));
         var state = new StageState(cache, new byte[] {1}, false);
         var queue = new StateQueue(state);
         List<byte[]> expected = new ArrayList<>();

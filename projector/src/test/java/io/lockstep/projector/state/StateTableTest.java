@@ -1,5 +1,13 @@
 package io.lockstep.projector.state;
 
+import io.lockstep.runtime.EventLoop;
+
+import java.util.ArrayList;
+
+import java.util.List;
+
+import java.time.Duration;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
@@ -17,7 +25,9 @@ class StateTableTest {
     private static final int KEY_COUNT = 20_000;
     private static final byte[] PREFIX = {1};
 
-    private final StateStore store = openStore();
+    private final Simulation simulation = new Simulation(1);
+    private final EventLoop loop = simulation.node(0).start().loop(0);
+    private final StateStore store = simulation.node(0).stateStores().open("state");
     private final long[] expectedCounts = new long[2 * KEY_COUNT];
 
     /** A count is stored as that many bytes, so that records grow, shrink and move. */
@@ -42,7 +52,7 @@ class StateTableTest {
 
     @BeforeEach
     void storeEvenKeys() {
-        var state = new StageState(new StateCache(store, new CacheBudget(1 << 30, 1)), PREFIX, false);
+        var state = new StageState(createCache(new CacheBudget(1 << 30, 1)), PREFIX, false);
         Counters table = new Counters(state);
         for (int key = 0; key < expectedCounts.length; key += 2) {
             checkAndSetCount(table, key, 1);
@@ -66,8 +76,29 @@ class StateTableTest {
     }
 
     @Test
+    void aKeyThatIsDeletedAndEvictedDuringAScanStaysDeleted() {
+        var budget = new CacheBudget(1, 1);
+        var cache = createCache(budget);
+        var state = new StageState(cache, PREFIX, true);
+        Counters counters = new Counters(state);
+        byte[] startKey = counters.table().startPreloadBatch();
+        List<byte[]> keys = new ArrayList<>();
+        List<byte[]> values = new ArrayList<>();
+        store.scan(startKey, counters.table().getEndKey(), false, (key, value) -> keys.add(key) && values.add(value));
+
+        checkAndSetCount(counters, 0, 0);
+        SortedMultisetTest.writeBack(state, store);
+        cache.evictExcess();
+        counters.table().finishPreloadBatch(new StatePreloader.Batch(keys, values, null));
+
+        assertThat(counters.getCount(0)).isZero();
+        assertThat(counters.getCount(2)).isOne();
+        assertThat(budget.missCount()).isOne();
+    }
+
+    @Test
     void aWriteBackStoresTheValuesAtItsStartWhileRecordsChangeAndMove() {
-        var cache = new StateCache(store, new CacheBudget(2 << 20, 1));
+        var cache = createCache(new CacheBudget(2 << 20, 1));
         var state = new StageState(cache, PREFIX, true);
         Counters table = new Counters(state);
         for (int key = 0; key < KEY_COUNT; key++) {
@@ -93,7 +124,7 @@ class StateTableTest {
     @Test
     void valuesThatShrinkReturnTheirMemoryWithoutAnEviction() {
         var budget = new CacheBudget(1 << 30, 1);
-        var cache = new StateCache(store, budget);
+        var cache = createCache(budget);
         var state = new StageState(cache, new byte[] {2}, false);
         var table = new Counters(state);
         Arrays.fill(expectedCounts, 0);
@@ -110,14 +141,14 @@ class StateTableTest {
     }
 
     private long[] readStoredCounts() {
-        var table = new Counters(new StageState(new StateCache(store, new CacheBudget(1 << 30, 1)), PREFIX, true));
+        var table = new Counters(new StageState(createCache(new CacheBudget(1 << 30, 1)), PREFIX, true));
         return IntStream.range(0, expectedCounts.length)
                 .mapToLong(table::getCount)
                 .toArray();
     }
 
     private void updateRecoveredTable(CacheBudget budget) {
-        var cache = new StateCache(store, budget);
+        var cache = createCache(budget);
         var state = new StageState(cache, PREFIX, true);
         Counters table = new Counters(state);
         Random random = new Random(1);
@@ -126,6 +157,7 @@ class StateTableTest {
             if (step % 100 == 0) {
                 SortedMultisetTest.writeBack(state, store);
                 cache.evictExcess();
+                simulation.runFor(Duration.ofMillis(2));
             }
         }
     }
@@ -136,9 +168,7 @@ class StateTableTest {
         table.cursor().setValue(Counters.createValue(key, count), 0, count);
     }
 
-    private static StateStore openStore() {
-        SimulatedNode node = new Simulation(1).node(0);
-        node.start();
-        return node.stateStores().open("state");
+    private StateCache createCache(CacheBudget budget) {
+        return new StateCache(store, budget, loop);
     }
 }
