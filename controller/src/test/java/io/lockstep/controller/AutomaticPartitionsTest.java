@@ -94,7 +94,7 @@ class AutomaticPartitionsTest {
         assertThat(countReplicaSets("v")).isEqualTo(4);
         assertThat(countReplicaSets("x")).as("its idle neighbour").isOne();
 
-        setLoad(original, 0.5);
+        setLoad(original, 0.3);
         runForSeconds(50);
         assertThat(countReplicaSets("v")).isEqualTo(4);
         runForSeconds(30);
@@ -111,6 +111,36 @@ class AutomaticPartitionsTest {
         assertThat(countReplicaSets("v")).as("after a second overload").isEqualTo(4);
         runForSeconds(40);
         assertThat(countReplicaSets("v")).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.25, 70, 0, 2", "0.25, 30, 25, 2", "0.25, 30, 0, 1", "0.1, 70, 25, 1"})
+    void lagOrBusyLoopsDoubleTheSetsOfADataflowThatCausesThem(double load, int cpuPercent, int lagCuts, int expectedCount) {
+        startCluster(12, _ -> ControllerCluster.ALL_ROLES);
+        cluster.createView("w", tableScan);
+        runForSeconds(30);
+        setLoad(getDataflow("v"), load);
+        cluster.loopCpuPercent = cpuPercent;
+        cluster.lagCutsByNodeId = _ -> lagCuts;
+        runForSeconds(100);
+
+        assertThat(countReplicaSets("v")).isEqualTo(expectedCount);
+        assertThat(getDataflow("v").projectorNodeIds()).doesNotContainAnyElementsOf(getDataflow("w").projectorNodeIds());
+    }
+
+    @Test
+    void oldProjectorsStayUntilANewOneIsAsCurrent() {
+        startCluster(12, _ -> ControllerCluster.ALL_ROLES);
+        runForSeconds(30);
+        List<Integer> homeIds = getDataflow("v").projectorNodeIds().getFirst();
+        cluster.lagCutsByNodeId = nodeId -> homeIds.contains(nodeId) ? 0 : 10;
+        cluster.awaitValue(cluster.startAlterSystem("projector_partitions", 4));
+        runForSeconds(10);
+        assertThat(getDataflow("v").projectorNodeIds()).allMatch(nodeIds -> nodeIds.containsAll(homeIds));
+
+        cluster.lagCutsByNodeId = _ -> 0;
+        runForSeconds(3);
+        assertThat(getDataflow("v").projectorNodeIds()).allMatch(nodeIds -> nodeIds.size() == 2);
     }
 
     @Test

@@ -1,5 +1,9 @@
 package io.lockstep.controller;
 
+import java.util.function.IntUnaryOperator;
+
+import io.lockstep.protocol.cluster.ProjectorUsage;
+
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -110,6 +114,11 @@ final class ControllerCluster {
 
     /** By dataflow id and node id, the share of the node's projectors that all partitions of the dataflow would use. */
     ToDoubleBiFunction<Long, Integer> projectorLoad = (_, _) -> 0;
+
+    int loopCpuPercent;
+
+    /** How many cuts the replicas on a node are behind. */
+    IntUnaryOperator lagCutsByNodeId = _ -> 0;
 
     /** What each projector partition reports while it scans. */
     long scannedRowCount;
@@ -355,7 +364,7 @@ final class ControllerCluster {
         for (Dataflow dataflow : view.metadata().dataflows().values()) {
             long cutNumber = isScanning.test(dataflow)
                     ? ReplicaProgress.NO_CUT
-                    : Math.min(maxAppliedCut, view.latestCut().number());
+                    : Math.min(maxAppliedCut, view.latestCut().number() - lagCutsByNodeId.applyAsInt(nodeId));
             SqlError injected = injectedBuildFailure != null && dataflow.state() == Dataflow.State.BUILDING
                     ? injectedBuildFailure
                     : injectedFailure;
@@ -376,7 +385,7 @@ final class ControllerCluster {
                                 /* hasRowErrors= */ false,
                                 ReplicaProgress.NO_PIN,
                                 FanOutProgress.NONE,
-                                role == Role.PROJECTOR ? advanceBusyNanos(nodeId, dataflow, partition) : 0));
+                                role == Role.PROJECTOR ? new ProjectorUsage(advanceBusyNanos(nodeId, dataflow, partition), loopCpuPercent) : ProjectorUsage.NONE));
                     }
                 }
             }

@@ -81,12 +81,12 @@ public final class ProjectorHost {
 
     /**
      * Returns the lanes from the projector's own on that belong to no shard lane. Each worker receives the shards' entries
-     * and writes to sockets by itself, so fewer than half of the loops have one.
+     * and writes to sockets by itself, so at most half of the loops have one, and fewer on a small node.
      */
     private static int[] selectWorkerLanes(int loopCount, int maxWorkerCount) {
         return IntStream.iterate(Service.PROJECTOR.lane(), lane -> lane + 1)
                 .filter(lane -> lane % ShardLane.LANE_STRIDE != 0)
-                .limit(Math.clamp(Math.min(loopCount / 2 - 1, maxWorkerCount), 1, MAX_WORKER_COUNT))
+                .limit(Math.clamp(Math.min(loopCount / 2 - (loopCount < 8 ? 1 : 0), maxWorkerCount), 1, MAX_WORKER_COUNT))
                 .toArray();
     }
 

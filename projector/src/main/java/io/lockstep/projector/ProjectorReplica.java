@@ -1,5 +1,7 @@
 package io.lockstep.projector;
 
+import io.lockstep.protocol.cluster.ProjectorUsage;
+
 import com.google.common.collect.Lists;
 import io.lockstep.projector.compiler.CompiledStage;
 import io.lockstep.projector.compiler.DataflowCompiler;
@@ -73,7 +75,7 @@ final class ProjectorReplica {
     }
 
     /** Thread-safe. */
-    ReplicaProgress getProgress(int workerCount) {
+    ReplicaProgress getProgress(int workerCount, int loopCpuPercent) {
         long appliedCut = stages.isEmpty() ? ReplicaProgress.NO_CUT : Long.MAX_VALUE;
         long durableCut = appliedCut;
         long scannedRowCount = 0;
@@ -108,7 +110,7 @@ final class ProjectorReplica {
                 /* hasRowErrors= */ false,
                 ReplicaProgress.NO_PIN,
                 fanOut,
-                busyNanos / workerCount);
+                new ProjectorUsage(busyNanos / workerCount, loopCpuPercent));
     }
 
     private long toReportedCut(long cut) {

@@ -58,6 +58,7 @@ final class ProjectorWorker {
     private static final long FLUSH_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
     private static final long DELETION_POLL_NANOS = MILLISECONDS.toNanos(10);
+    private static final long CPU_INTERVAL_NANOS = SECONDS.toNanos(4);
     private static final long DISK_SPACE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
     /** What the workers of a node share. {@code dirtyBudgetBytes} applies to each of them. */
@@ -85,6 +86,7 @@ final class ProjectorWorker {
     private final Set<PartitionId> deletingPartitions = new HashSet<>();
     private volatile List<ProjectorReplica> publishedReplicas = List.of();
     private volatile boolean isStarted;
+    private volatile int loopCpuPercent;
     private volatile boolean hasWaitingReplicas;
 
     /** Set while the store is being replaced. */
@@ -125,7 +127,7 @@ final class ProjectorWorker {
 
     /** Thread-safe. */
     Stream<ReplicaProgress> listProgress() {
-        return publishedReplicas.stream().map(replica -> replica.getProgress(workerCount));
+        return publishedReplicas.stream().map(replica -> replica.getProgress(workerCount, loopCpuPercent));
     }
 
     /** Passes a subscriber's message to this worker's event loop. Thread-safe. */
@@ -223,6 +225,7 @@ final class ProjectorWorker {
         }
         isStarted = true;
         measureDiskSpace();
+        measureCpuShare(loop.nowNanos(), loop.cpuNanos());
         loop.schedule(CHECKPOINT_INTERVAL_NANOS, this::requestCheckpoints);
     }
 
@@ -318,6 +321,15 @@ final class ProjectorWorker {
             loop.schedule(DISK_SPACE_INTERVAL_NANOS, this::measureDiskSpace);
         };
         loop.runBlocking(runtime.disk()::usableBytes, onMeasured, _ -> onMeasured.accept(0L));
+    }
+
+    private void measureCpuShare(long startNanos, long startCpuNanos) {
+        loop.schedule(CPU_INTERVAL_NANOS, () -> {
+            long nowNanos = loop.nowNanos();
+            long cpuNanos = loop.cpuNanos();
+            loopCpuPercent = (int) (100 * (cpuNanos - startCpuNanos) / Math.max(1, nowNanos - startNanos));
+            measureCpuShare(nowNanos, cpuNanos);
+        });
     }
 
     private void flushCheckpoints() {

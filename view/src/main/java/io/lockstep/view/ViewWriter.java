@@ -1,5 +1,7 @@
 package io.lockstep.view;
 
+import io.lockstep.protocol.cluster.ProjectorUsage;
+
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.CutAgeTimer;
@@ -144,7 +146,7 @@ final class ViewWriter {
                             replica.hasRowErrors(),
                             replica.oldestPinnedCut(),
                             replica.fanOut(),
-                            /* busyNanos= */ 0);
+                            ProjectorUsage.NONE);
                 })
                 .toList();
     }

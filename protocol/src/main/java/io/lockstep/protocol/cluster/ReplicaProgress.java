@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param readCost the rows that a view replica has served since it started, except to audits and other scans at an exact cut
  * @param hasRowErrors whether a view replica stores the error of an expression, or has met one in a read
  * @param oldestPinnedCut the oldest pinned cut that a view replica can serve, from the activation of its dataflow on, or {@link #NO_PIN}
- * @param busyNanos the time for which the stages of a projector replica have run, divided by the number of workers on its node
  */
 public record ReplicaProgress(
         long dataflowId,
@@ -31,7 +30,7 @@ public record ReplicaProgress(
         boolean hasRowErrors,
         long oldestPinnedCut,
         FanOutProgress fanOut,
-        long busyNanos) {
+        ProjectorUsage usage) {
     public static final long NO_CUT = -1;
 
     /** Also what a release without {@code oldestPinnedCut} reports. */
@@ -62,6 +61,6 @@ public record ReplicaProgress(
                 hasRowErrors,
                 oldestPinnedCut,
                 FanOutProgress.NONE,
-                /* busyNanos= */ 0);
+                ProjectorUsage.NONE);
     }
 }

@@ -1,5 +1,7 @@
 package io.lockstep.view.replica;
 
+import io.lockstep.protocol.cluster.ProjectorUsage;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -197,7 +199,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                 running != null && hasRowErrors(running.getTables()),
                 running == null ? ReplicaProgress.NO_PIN : findOldestPinnedCut(running.getTables()),
                 running == null ? FanOutProgress.NONE : running.getFanOutProgress(),
-                /* busyNanos= */ 0);
+                ProjectorUsage.NONE);
     }
 
     private boolean hasRowErrors(IndexTables tables) {

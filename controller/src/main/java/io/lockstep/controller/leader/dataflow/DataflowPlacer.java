@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
 public final class DataflowPlacer {
     private static final Logger LOG = LoggerFactory.getLogger(DataflowPlacer.class);
 
+    /** Every reader would feel the lag of the fastest projector, so a new one takes over only this close to the old ones. */
+    private static final int HANDOVER_LAG_CUTS = 2;
+
     private final UncommittedState uncommitted;
     private final DataflowHealth health;
     private final ReadLoadMonitor readLoads;
@@ -238,16 +241,23 @@ public final class DataflowPlacer {
         List<List<Integer>> result = new ArrayList<>();
         for (int partition = 0; partition < layout.size(); partition++) {
             List<Integer> target = layout.get(partition);
-            // The projectors of an overloaded dataflow cannot catch up before their old replicas have left.
-            long currentLagCuts = role == Role.PROJECTOR ? health.findLeastLagCuts(dataflow, partition) : 0;
-            DataflowHealth.Partition state = health.assessReplicas(
-                    dataflow.id(), role, partition, target, DataflowHealth.TOLERATED_LAG_CUTS + currentLagCuts);
             Set<Integer> nodeIds = new TreeSet<>(target);
-            if (!state.isCaughtUp() || !state.failures().isEmpty()) {
+            if (!canTakeOver(dataflow, role, partition, target)) {
                 nodeIds.addAll(current.get(partition));
             }
             result.add(List.copyOf(nodeIds));
         }
         return result;
+    }
+
+    private boolean canTakeOver(Dataflow dataflow, Role role, int partition, List<Integer> nodeIds) {
+        // The projectors of an overloaded dataflow cannot catch up before their old replicas have left.
+        long baseLagCuts = role == Role.PROJECTOR ? health.findLeastLagCuts(dataflow, partition) : 0;
+        DataflowHealth.Partition state = health.assessReplicas(
+                dataflow.id(), role, partition, nodeIds, baseLagCuts + DataflowHealth.TOLERATED_LAG_CUTS);
+        return state.isCaughtUp()
+                && state.failures().isEmpty()
+                && (role != Role.PROJECTOR
+                        || health.assessReplicas(dataflow.id(), role, partition, nodeIds, baseLagCuts + HANDOVER_LAG_CUTS).caughtUpCount() > 0);
     }
 }

@@ -1,5 +1,21 @@
 package io.lockstep.controller.leader.dataflow;
 
+import io.lockstep.controller.leader.dataflow.ProjectorLoadMonitor.PartitionLoad;
+
+import com.google.common.collect.HashMultiset;
+
+import com.google.common.collect.Multiset;
+
+import java.util.function.ToDoubleFunction;
+
+import java.util.Collections;
+
+import java.util.HashSet;
+
+import java.util.Set;
+
+import java.util.BitSet;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
@@ -36,8 +52,14 @@ final class ProjectorBalancer {
     private static final Logger LOG = LoggerFactory.getLogger(ProjectorBalancer.class);
 
     // Loads count only the operators. The same event loops also receive entries, send frames and serve clients.
-    private static final double OVERLOAD = 0.5;
-    private static final double MAX_CONTRACTED_LOAD = 0.3;
+    private static final double SATURATED_LOAD = 0.5;
+    private static final double MAX_CONTRACTED_LOAD = 0.2;
+
+    /** Below this load, something else causes a set's lag or keeps its loops busy. */
+    private static final double MIN_STRAINED_LOAD = 0.15;
+
+    /** Moving a dataflow with less of a set's load would not relieve the set. */
+    private static final double MIN_MOVED_SHARE = 0.02;
 
     /** About a second of work. Spreading repeats it. */
     private static final long MIN_SPREAD_SCAN_ROWS = 1_000_000;
@@ -56,7 +78,7 @@ final class ProjectorBalancer {
     private final ProjectorLoadMonitor monitor;
     private final ConditionTimer contractionTimer;
     private final Map<Long, Integer> overloadCounts = new HashMap<>();
-    private double[] previousSetLoads = {};
+    private BitSet previousOverloadedSets = new BitSet();
 
     ProjectorBalancer(UncommittedState uncommitted, NodeTracker nodes, RebalancingGate rebalancing) {
         this.metadata = uncommitted.metadata();
@@ -71,16 +93,24 @@ final class ProjectorBalancer {
         if (!isAutomatic()) {
             return ProjectorSpan.createFull(definition);
         }
-        int[] weights = new int[Math.ceilDiv(3 * getSetCount(), 8)];
-        for (Dataflow other :
-                weights.length == 1 ? List.<Dataflow>of() : metadata.dataflows().values()) {
+        List<Integer> homes = listHomeSets();
+        Multiset<Integer> weights = HashMultiset.create();
+        for (Dataflow other : homes.size() == 1 ? List.<Dataflow>of() : metadata.dataflows().values()) {
             boolean isReplaced = other.indexId() == definition.indexId() || other.indexId() == definition.relationId();
-            if (other.state() != Dataflow.State.RETIRED
-                    && (!isReplaced || other.definition().isChangeFeed())) {
-                weights[other.projectorSpan().homeSet() % weights.length] += estimateWeight(other.definition());
+            if (other.state() != Dataflow.State.RETIRED && (!isReplaced || other.definition().isChangeFeed())) {
+                weights.add(other.projectorSpan().homeSet(), estimateWeight(other.definition()));
             }
         }
-        return new ProjectorSpan(Ints.indexOf(weights, Ints.min(weights)), computeMinSetCount(viewReplicaCount));
+        return new ProjectorSpan(
+                Collections.min(homes, Comparator.comparingInt(weights::count)), computeMinSetCount(viewReplicaCount));
+    }
+
+    /** Returns three sets in eight. They lie apart, so that a span doubles into an unused set. */
+    private List<Integer> listHomeSets() {
+        int homeCount = Math.ceilDiv(3 * getSetCount(), 8);
+        return IntStream.range(0, homeCount)
+                .mapToObj(index -> index * getSetCount() / homeCount / 2 * 2)
+                .toList();
     }
 
     /** Returns the replica set of {@code layout} for each partition of a dataflow. */
@@ -119,65 +149,88 @@ final class ProjectorBalancer {
 
     /** Changes the spans whose loads call for it. The replicas then move toward them. */
     void balanceLoads() {
-        Map<Long, double[]> loads = isAutomatic() && getSetCount() > 1 ? monitor.pollLoads() : null;
+        Map<Long, List<PartitionLoad>> loads = isAutomatic() && getSetCount() > 1 ? monitor.pollLoads() : null;
         if (loads == null) {
             return;
         }
         overloadCounts.keySet().retainAll(metadata.dataflows().keySet());
         double[] setLoads = new double[getSetCount()];
         loads.forEach((id, partitionLoads) -> addLoads(setLoads, getSpan(id), partitionLoads, 1));
-        for (int set = 0; set < setLoads.length && previousSetLoads.length == setLoads.length; set++) {
-            if (Math.min(setLoads[set], previousSetLoads[set]) > OVERLOAD) {
-                relieveSet(set, loads, setLoads);
-            }
+        BitSet overloadedSets = findOverloadedSets(loads, setLoads);
+        BitSet lastingSets = previousOverloadedSets;
+        lastingSets.and(overloadedSets);
+        previousOverloadedSets = overloadedSets;
+        Set<Long> grownIds = new HashSet<>();
+        for (int set : lastingSets.stream().filter(set -> set < setLoads.length).toArray()) {
+            relieveSet(set, loads, setLoads[set], grownIds);
         }
-        previousSetLoads = setLoads.clone();
-        boolean mayContract = rebalancing.isOpen();
+        boolean mayContract = rebalancing.isOpen() && grownIds.isEmpty();
         for (Dataflow dataflow : List.copyOf(metadata.dataflows().values())) {
             contractIfDue(dataflow, loads.get(dataflow.id()), setLoads, mayContract);
         }
     }
 
-    /** The load of a saturated set does not show how many sets it needs, so its heaviest dataflow gets all of them. */
-    private void relieveSet(int set, Map<Long, double[]> loads, double[] setLoads) {
-        Comparator<Dataflow> byLoad = Comparator.comparingDouble(dataflow -> {
-            double[] ownLoads = new double[setLoads.length];
+    private BitSet findOverloadedSets(Map<Long, List<PartitionLoad>> loads, double[] setLoads) {
+        BitSet sets = new BitSet();
+        loads.forEach((id, partitionLoads) -> {
+            for (int partition = 0; partition < partitionLoads.size(); partition++) {
+                int set = getSpan(id).computeSetIndex(partition, setLoads.length);
+                if (setLoads[set] > (partitionLoads.get(partition).isStrained() ? MIN_STRAINED_LOAD : SATURATED_LOAD)) {
+                    sets.set(set);
+                }
+            }
+        });
+        return sets;
+    }
+
+    /** Gives the heaviest dataflow of {@code set} more sets. The load of a saturated one does not show how many it needs. */
+    private void relieveSet(int set, Map<Long, List<PartitionLoad>> loads, double setLoad, Set<Long> grownIds) {
+        ToDoubleFunction<Dataflow> loadOnSet = dataflow -> {
+            double[] ownLoads = new double[getSetCount()];
             addLoads(ownLoads, dataflow.projectorSpan(), requireNonNull(loads.get(dataflow.id())), 1);
             return ownLoads[set];
-        });
-        // A saturated worker runs its dataflows in turns, so the next sample shows whether another one must follow.
-        loads.keySet().stream()
+        };
+        List<Dataflow> users = loads.keySet().stream()
                 .map(metadata::getDataflow)
-                .filter(dataflow -> canSpread(dataflow) && usesSet(dataflow, set))
-                .max(byLoad)
+                .filter(dataflow -> loadOnSet.applyAsDouble(dataflow) >= MIN_MOVED_SHARE * setLoad)
+                .toList();
+        // The load shows the effect of a move only once the old replicas have left.
+        if (users.stream().anyMatch(dataflow -> grownIds.contains(dataflow.id()) || isMoving(dataflow))) {
+            return;
+        }
+        users.stream()
+                .filter(this::canSpread)
+                .max(Comparator.comparingDouble(loadOnSet))
                 .ifPresent(dataflow -> {
+                    grownIds.add(dataflow.id());
                     overloadCounts.merge(dataflow.id(), 1, Integer::sum);
-                    String cause =
-                            "it uses projectors that are busy for %.0f%% of the time".formatted(100 * setLoads[set]);
-                    moveLoads(
-                            setLoads,
+                    previousOverloadedSets.clear(set);
+                    resizeSpan(
                             dataflow,
-                            spreadDataflow(dataflow, cause),
-                            requireNonNull(loads.get(dataflow.id())));
+                            setLoad > SATURATED_LOAD ? getSetCount() : Math.min(getSetCount(), 2 * getCurrentSetCount(dataflow)),
+                            "its projectors are overloaded, and compute for %.0f%% of the time".formatted(100 * setLoad));
                 });
     }
 
-    private void contractIfDue(Dataflow dataflow, double @Nullable [] loads, double[] setLoads, boolean mayContract) {
-        int setCount = loads == null ? Integer.MAX_VALUE : findFewestSets(dataflow, loads, setLoads);
+    private void contractIfDue(Dataflow dataflow, @Nullable List<PartitionLoad> loads, double[] setLoads, boolean mayContract) {
+        int setCount = loads == null || loads.stream().anyMatch(PartitionLoad::isStrained)
+                ? Integer.MAX_VALUE
+                : findFewestSets(dataflow, loads, setLoads);
         int doublingCount = Math.clamp(overloadCounts.getOrDefault(dataflow.id(), 0) - 1, 0, MAX_DELAY_DOUBLINGS);
         boolean isDue = contractionTimer.hasHeld(
                 dataflow.id(), setCount < getCurrentSetCount(dataflow), MIN_CONTRACTION_DELAY_NANOS << doublingCount);
         // Until the start cut has expired, a new replica repeats the build instead of copying its result.
         if (isDue && loads != null && mayContract && hasExpiredStartCut(dataflow)) {
             contractionTimer.reset(dataflow.id());
-            String cause = "it needs %.0f%% of one node's projectors"
-                    .formatted(100 * Arrays.stream(loads).sum());
-            moveLoads(setLoads, dataflow, resizeSpan(dataflow, setCount, cause), loads);
+            double load = loads.stream().mapToDouble(PartitionLoad::load).sum();
+            Dataflow contracted = resizeSpan(dataflow, setCount, "it needs %.0f%% of one node's projectors".formatted(100 * load));
+            addLoads(setLoads, dataflow.projectorSpan(), loads, -1);
+            addLoads(setLoads, contracted.projectorSpan(), loads, 1);
         }
     }
 
     /** Returns the smallest span whose sets can take the {@code loads} of {@code dataflow} besides those of the others. */
-    private int findFewestSets(Dataflow dataflow, double[] loads, double[] setLoads) {
+    private int findFewestSets(Dataflow dataflow, List<PartitionLoad> loads, double[] setLoads) {
         int setCount = computeMinSetCount(
                 dataflow.viewNodeIds().stream().mapToInt(List::size).sum());
         for (; setCount < getCurrentSetCount(dataflow); setCount *= 2) {
@@ -207,20 +260,15 @@ final class ProjectorBalancer {
         return resized;
     }
 
-    private static void moveLoads(double[] setLoads, Dataflow before, Dataflow after, double[] partitionLoads) {
-        addLoads(setLoads, before.projectorSpan(), partitionLoads, -1);
-        addLoads(setLoads, after.projectorSpan(), partitionLoads, 1);
-    }
-
-    private static void addLoads(double[] setLoads, ProjectorSpan span, double[] partitionLoads, int sign) {
-        for (int partition = 0; partition < partitionLoads.length; partition++) {
-            setLoads[span.computeSetIndex(partition, setLoads.length)] += sign * partitionLoads[partition];
+    private static void addLoads(double[] setLoads, ProjectorSpan span, List<PartitionLoad> loads, int sign) {
+        for (int partition = 0; partition < loads.size(); partition++) {
+            setLoads[span.computeSetIndex(partition, setLoads.length)] += sign * loads.get(partition).load();
         }
     }
 
-    private boolean usesSet(Dataflow dataflow, int set) {
-        return IntStream.range(0, getCurrentSetCount(dataflow))
-                .anyMatch(partition -> dataflow.projectorSpan().computeSetIndex(partition, getSetCount()) == set);
+    private boolean isMoving(Dataflow dataflow) {
+        int replicaCount = metadata.current().settings().projectorReplicas();
+        return dataflow.projectorNodeIds().stream().anyMatch(nodeIds -> nodeIds.size() > replicaCount);
     }
 
     private static int estimateWeight(DataflowDefinition definition) {

@@ -1,5 +1,9 @@
 package io.lockstep.controller.leader.dataflow;
 
+import java.util.ArrayList;
+
+import java.util.List;
+
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Iterables;
@@ -20,10 +24,18 @@ final class ProjectorLoadMonitor {
     static final long SAMPLE_INTERVAL_NANOS = SECONDS.toNanos(5);
 
     /** A replica that catches up or is stuck does not show the load, and a slow machine overstates it. */
-    private static final Comparator<ReplicaSample> MOST_REPRESENTATIVE_FIRST =
-            Comparator.comparing(ReplicaSample::isLagging).thenComparingDouble(ReplicaSample::load);
+    private static final Comparator<PartitionLoad> MOST_REPRESENTATIVE_FIRST =
+            Comparator.comparing(PartitionLoad::isLagging).thenComparing(PartitionLoad::isLoopBusy).thenComparingDouble(PartitionLoad::load);
 
-    private record ReplicaSample(boolean isLagging, double load) {}
+    /** Where machines are shared, a loop that gets this much CPU time waits for a core during most of the rest. */
+    private static final int BUSY_LOOP_PERCENT = 55;
+
+    /** The state of a partition's best replica. */
+    record PartitionLoad(double load, boolean isLagging, boolean isLoopBusy) {
+        boolean isStrained() {
+            return isLagging || isLoopBusy;
+        }
+    }
 
     private final UncommittedState uncommitted;
     private final NodeTracker nodes;
@@ -41,23 +53,23 @@ final class ProjectorLoadMonitor {
      * no replica that ran throughout the interval.
      */
     @Nullable
-    Map<Long, double[]> pollLoads() {
+    Map<Long, List<PartitionLoad>> pollLoads() {
         long elapsedNanos = uncommitted.loop().nowNanos() - lastSampleNanos;
         if (elapsedNanos < SAMPLE_INTERVAL_NANOS) {
             return null;
         }
         lastSampleNanos += elapsedNanos;
-        Map<Long, double[]> loads = new TreeMap<>();
+        Map<Long, List<PartitionLoad>> loads = new TreeMap<>();
         Map<ReplicaId, Long> busyNanos = new HashMap<>();
         for (Dataflow dataflow : uncommitted.metadata().dataflows().values()) {
-            double[] partitionLoads = new double[dataflow.projectorNodeIds().size()];
-            boolean isComplete = true;
-            for (int partition = 0; partition < partitionLoads.length; partition++) {
-                ReplicaSample sample = samplePartition(dataflow, partition, elapsedNanos, busyNanos);
-                isComplete &= sample != null;
-                partitionLoads[partition] = sample == null ? 0 : sample.load();
+            List<PartitionLoad> partitionLoads = new ArrayList<>();
+            for (int partition = 0; partition < dataflow.projectorNodeIds().size(); partition++) {
+                PartitionLoad sample = samplePartition(dataflow, partition, elapsedNanos, busyNanos);
+                if (sample != null) {
+                    partitionLoads.add(sample);
+                }
             }
-            if (isComplete) {
+            if (partitionLoads.size() == dataflow.projectorNodeIds().size()) {
                 loads.put(dataflow.id(), partitionLoads);
             }
         }
@@ -65,22 +77,23 @@ final class ProjectorLoadMonitor {
         return loads;
     }
 
-    private @Nullable ReplicaSample samplePartition(
+    private @Nullable PartitionLoad samplePartition(
             Dataflow dataflow, int partition, long elapsedNanos, Map<ReplicaId, Long> busyNanos) {
-        ReplicaSample best = null;
+        PartitionLoad best = null;
         for (int nodeId : Iterables.filter(dataflow.projectorNodeIds().get(partition), nodes::isLive)) {
             ReplicaProgress progress = nodes.findProgress(nodeId, dataflow.id(), Role.PROJECTOR, partition);
             if (progress == null || progress.appliedCut() == ReplicaProgress.NO_CUT) {
                 continue;
             }
             var replica = new ReplicaId(dataflow.id(), partition, nodeId);
-            busyNanos.put(replica, progress.busyNanos());
+            busyNanos.put(replica, progress.usage().busyNanos());
             Long previousNanos = previousBusyNanos.get(replica);
             // A restart resets the count.
-            if (previousNanos != null && previousNanos <= progress.busyNanos()) {
-                var sample = new ReplicaSample(
-                        nodes.getKnownCut(nodeId, progress) - progress.appliedCut() > DataflowHealth.CAUGHT_UP_LAG_CUTS,
-                        (double) (progress.busyNanos() - previousNanos) / elapsedNanos);
+            if (previousNanos != null && previousNanos <= progress.usage().busyNanos()) {
+                var sample = new PartitionLoad(
+(double) (progress.usage().busyNanos() - previousNanos) / elapsedNanos,
+nodes.getKnownCut(nodeId, progress) - progress.appliedCut() > DataflowHealth.CAUGHT_UP_LAG_CUTS,
+progress.usage().loopCpuPercent() > BUSY_LOOP_PERCENT);
                 best = best == null || MOST_REPRESENTATIVE_FIRST.compare(sample, best) < 0 ? sample : best;
             }
         }
