@@ -115,7 +115,8 @@ class AutomaticPartitionsTest {
 
     @ParameterizedTest
     @CsvSource({"0.25, 70, 0, 2", "0.25, 30, 25, 2", "0.25, 30, 0, 1", "0.1, 70, 25, 1"})
-    void lagOrBusyLoopsDoubleTheSetsOfADataflowThatCausesThem(double load, int cpuPercent, int lagCuts, int expectedCount) {
+    void lagOrBusyLoopsDoubleTheSetsOfADataflowThatCausesThem(
+            double load, int cpuPercent, int lagCuts, int expectedCount) {
         startCluster(12, _ -> ControllerCluster.ALL_ROLES);
         cluster.createView("w", tableScan);
         runForSeconds(30);
@@ -125,7 +126,8 @@ class AutomaticPartitionsTest {
         runForSeconds(100);
 
         assertThat(countReplicaSets("v")).isEqualTo(expectedCount);
-        assertThat(getDataflow("v").projectorNodeIds()).doesNotContainAnyElementsOf(getDataflow("w").projectorNodeIds());
+        assertThat(getDataflow("v").projectorNodeIds())
+                .doesNotContainAnyElementsOf(getDataflow("w").projectorNodeIds());
     }
 
     @Test
@@ -165,7 +167,8 @@ class AutomaticPartitionsTest {
         startCluster(12, _ -> ControllerCluster.ALL_ROLES);
         runForSeconds(70);
         List<Integer> pair = getDataflow("v").projectorNodeIds().getFirst();
-        assertThat(pair).doesNotContainAnyElementsOf(cluster.getMetadata().controller().voters());
+        assertThat(pair)
+                .doesNotContainAnyElementsOf(cluster.getMetadata().controller().voters());
         runAtHalfSpeed(pair.subList(0, 1), 40);
         runAtHalfSpeed(pair, 15);
         assertThat(getDataflow("v").projectorNodeIds()).containsOnly(pair);

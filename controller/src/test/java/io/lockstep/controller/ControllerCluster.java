@@ -1,9 +1,5 @@
 package io.lockstep.controller;
 
-import java.util.function.IntUnaryOperator;
-
-import io.lockstep.protocol.cluster.ProjectorUsage;
-
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +18,7 @@ import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.FanOutProgress;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.protocol.cluster.ProjectorUsage;
 import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
@@ -58,6 +55,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleBiFunction;
 import java.util.stream.IntStream;
@@ -385,7 +383,10 @@ final class ControllerCluster {
                                 /* hasRowErrors= */ false,
                                 ReplicaProgress.NO_PIN,
                                 FanOutProgress.NONE,
-                                role == Role.PROJECTOR ? new ProjectorUsage(advanceBusyNanos(nodeId, dataflow, partition), loopCpuPercent) : ProjectorUsage.NONE));
+                                role == Role.PROJECTOR
+                                        ? new ProjectorUsage(
+                                                advanceBusyNanos(nodeId, dataflow, partition), loopCpuPercent)
+                                        : ProjectorUsage.NONE));
                     }
                 }
             }

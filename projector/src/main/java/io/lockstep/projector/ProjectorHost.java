@@ -86,7 +86,8 @@ public final class ProjectorHost {
     private static int[] selectWorkerLanes(int loopCount, int maxWorkerCount) {
         return IntStream.iterate(Service.PROJECTOR.lane(), lane -> lane + 1)
                 .filter(lane -> lane % ShardLane.LANE_STRIDE != 0)
-                .limit(Math.clamp(Math.min(loopCount / 2 - (loopCount < 8 ? 1 : 0), maxWorkerCount), 1, MAX_WORKER_COUNT))
+                .limit(Math.clamp(
+                        Math.min(loopCount / 2 - (loopCount < 8 ? 1 : 0), maxWorkerCount), 1, MAX_WORKER_COUNT))
                 .toArray();
     }
 

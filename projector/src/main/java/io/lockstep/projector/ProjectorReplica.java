@@ -1,7 +1,5 @@
 package io.lockstep.projector;
 
-import io.lockstep.protocol.cluster.ProjectorUsage;
-
 import com.google.common.collect.Lists;
 import io.lockstep.projector.compiler.CompiledStage;
 import io.lockstep.projector.compiler.DataflowCompiler;
@@ -9,6 +7,7 @@ import io.lockstep.projector.stage.StageId;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.FanOutProgress;
+import io.lockstep.protocol.cluster.ProjectorUsage;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;

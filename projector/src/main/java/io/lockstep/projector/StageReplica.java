@@ -266,7 +266,12 @@ final class StageReplica implements OperatorResources {
             // Every replica that a move adds starts like this.
             LOG.info("Copying {} of {}: {}", id, definition.relationName(), cause.getMessage());
         } else {
-            LOG.warn("Dropping {} of {}, which cannot compute cut {}", id, definition.relationName(), minimumCopiedCut, cause);
+            LOG.warn(
+                    "Dropping {} of {}, which cannot compute cut {}",
+                    id,
+                    definition.relationName(),
+                    minimumCopiedCut,
+                    cause);
         }
         status = new Status(
                 null,

@@ -1,10 +1,9 @@
 package io.lockstep.view;
 
-import io.lockstep.protocol.cluster.ProjectorUsage;
-
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.CutAgeTimer;
+import io.lockstep.protocol.cluster.ProjectorUsage;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;

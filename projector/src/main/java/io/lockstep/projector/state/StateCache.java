@@ -1,7 +1,6 @@
 package io.lockstep.projector.state;
 
 import io.lockstep.runtime.EventLoop;
-
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.StateReader;
 import java.util.LinkedHashSet;

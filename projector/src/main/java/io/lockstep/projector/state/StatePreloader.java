@@ -1,21 +1,17 @@
 package io.lockstep.projector.state;
 
-import org.slf4j.LoggerFactory;
-
-import org.slf4j.Logger;
-
-import java.util.Arrays;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.storage.StateReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fills the cache of one event loop after a restart or a copy. It scans the tables that have had a miss on another thread,
@@ -57,7 +53,9 @@ final class StatePreloader {
             if (startKey != null) {
                 byte[] endKey = table.getEndKey();
                 loop.runBlocking(
-                        () -> readBatch(cache.store(), startKey, endKey), batch -> finishBatch(table, batch), _ -> finishBatch(table, null));
+                        () -> readBatch(cache.store(), startKey, endKey),
+                        batch -> finishBatch(table, batch),
+                        _ -> finishBatch(table, null));
                 return;
             }
         }
@@ -88,7 +86,8 @@ final class StatePreloader {
             return byteCount[0] < MAX_BATCH_BYTES;
         });
         // The successor of a key is that key with a zero byte.
-        byte[] nextKey = byteCount[0] < MAX_BATCH_BYTES ? null : Arrays.copyOf(keys.getLast(), keys.getLast().length + 1);
+        byte[] nextKey =
+                byteCount[0] < MAX_BATCH_BYTES ? null : Arrays.copyOf(keys.getLast(), keys.getLast().length + 1);
         return new Batch(keys, values, nextKey);
     }
 }

@@ -1,22 +1,18 @@
 package io.lockstep.projector.state;
 
-import io.lockstep.storage.ByteKey;
-
-import static java.util.Objects.requireNonNull;
-
-import java.util.HashSet;
-
-import java.util.Set;
-
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A map from key bytes to value bytes, for one operator: the stored keys, of which the stage caches some as records. */
@@ -158,7 +154,8 @@ public final class StateTable {
         // Ends the preloading if a record is malformed.
         nextPreloadKey = null;
         for (int i = 0; i < batch.keys().size(); i++) {
-            if (evictedKeys.isEmpty() || !evictedKeys.contains(new ByteKey(batch.keys().get(i)))) {
+            if (evictedKeys.isEmpty()
+                    || !evictedKeys.contains(new ByteKey(batch.keys().get(i)))) {
                 addRecordIfAbsent(batch.keys().get(i), batch.values().get(i));
             }
         }
@@ -208,7 +205,8 @@ public final class StateTable {
             hasUncachedKeys = true;
             nextPreloadKey = null;
         } else if (keysEvictedDuringScan != null) {
-            keysEvictedDuringScan.add(new ByteKey(toStoreKey(page, offset + RecordHeader.BYTES, RecordHeader.getKeyLength(page, offset))));
+            keysEvictedDuringScan.add(new ByteKey(
+                    toStoreKey(page, offset + RecordHeader.BYTES, RecordHeader.getKeyLength(page, offset))));
         }
     }
 

@@ -28,7 +28,8 @@ class SortedMultisetTest {
         SimulatedNode node = new Simulation(1).node(0);
         RandomGenerator random = node.start().loop(0).random();
         StateStore store = node.stateStores().open("state");
-        var cache = new StateCache(store, new CacheBudget(CACHE_BYTES, 1), node.process().loop(0));
+        var cache = new StateCache(
+                store, new CacheBudget(CACHE_BYTES, 1), node.process().loop(0));
         var state = new StageState(cache, new byte[] {1}, false);
         var table = new SortedMultiset(state);
         TreeMap<Integer, Long> expected = new TreeMap<>();
@@ -64,7 +65,8 @@ class SortedMultisetTest {
         SimulatedNode node = new Simulation(2).node(0);
         RandomGenerator random = node.start().loop(0).random();
         StateStore store = node.stateStores().open("state");
-        var cache = new StateCache(store, new CacheBudget(CACHE_BYTES, 1), node.process().loop(0));
+        var cache = new StateCache(
+                store, new CacheBudget(CACHE_BYTES, 1), node.process().loop(0));
         var state = new StageState(cache, new byte[] {1}, false);
         var table = new SortedMultiset(state);
         byte[] longKey = new byte[100_000];

@@ -1,21 +1,16 @@
 package io.lockstep.projector.state;
 
-import io.lockstep.runtime.EventLoop;
-
-import java.util.ArrayList;
-
-import java.util.List;
-
-import java.time.Duration;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
+import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.storage.StateStore;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;

@@ -42,7 +42,7 @@ public final class DataflowPlacer {
     private final RebalancingGate rebalancing;
     private final PartitionCountUpdater partitionCounts;
     private final ProjectorBalancer balancer;
-    private final SlowSetMonitor slowProjectors = new SlowSetMonitor();
+    private final SlowSetMonitor slowProjectors;
     private @Nullable LayoutInputs plannedInputs;
 
     private record LayoutInputs(
@@ -59,6 +59,7 @@ public final class DataflowPlacer {
         this.pins = new PinRetention(uncommitted, health);
         this.readLoads = new ReadLoadMonitor(uncommitted, nodes);
         this.partitionCounts = new PartitionCountUpdater(uncommitted, rebalancing);
+        this.slowProjectors = new SlowSetMonitor(uncommitted, nodes);
         this.balancer = new ProjectorBalancer(uncommitted, nodes, rebalancing);
     }
 
@@ -204,9 +205,12 @@ public final class DataflowPlacer {
     private void replaceSlowProjectors() {
         ClusterMetadata metadata = uncommitted.metadata().current();
         List<List<Integer>> layout = getLayout(Role.PROJECTOR);
-        List<List<Integer>> slowSets = slowProjectors.pollSlowSets(metadata, layout, uncommitted.loop().nowNanos());
+        List<List<Integer>> slowSets = slowProjectors.pollSlowSets(layout);
         if (!slowSets.isEmpty()) {
-            setLayout(Role.PROJECTOR, PartitionPlanner.replaceSlowProjectors(metadata, layout, slowSets), "the nodes " + slowSets + " are slow");
+            setLayout(
+                    Role.PROJECTOR,
+                    PartitionPlanner.replaceSlowProjectors(metadata, layout, slowSets),
+                    "the nodes " + slowSets + " are slow");
         }
     }
 
@@ -258,6 +262,13 @@ public final class DataflowPlacer {
         return state.isCaughtUp()
                 && state.failures().isEmpty()
                 && (role != Role.PROJECTOR
-                        || health.assessReplicas(dataflow.id(), role, partition, nodeIds, baseLagCuts + HANDOVER_LAG_CUTS).caughtUpCount() > 0);
+                        || health.assessReplicas(
+                                                dataflow.id(),
+                                                role,
+                                                partition,
+                                                nodeIds,
+                                                baseLagCuts + HANDOVER_LAG_CUTS)
+                                        .caughtUpCount()
+                                > 0);
     }
 }

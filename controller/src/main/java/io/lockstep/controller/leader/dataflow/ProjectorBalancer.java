@@ -1,27 +1,13 @@
 package io.lockstep.controller.leader.dataflow;
 
-import io.lockstep.controller.leader.dataflow.ProjectorLoadMonitor.PartitionLoad;
-
-import com.google.common.collect.HashMultiset;
-
-import com.google.common.collect.Multiset;
-
-import java.util.function.ToDoubleFunction;
-
-import java.util.Collections;
-
-import java.util.HashSet;
-
-import java.util.Set;
-
-import java.util.BitSet;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Doubles;
-import com.google.common.primitives.Ints;
+import io.lockstep.controller.leader.dataflow.ProjectorLoadMonitor.PartitionLoad;
 import io.lockstep.controller.leader.state.MetadataEditor;
 import io.lockstep.controller.leader.state.NodeTracker;
 import io.lockstep.controller.leader.state.RebalancingGate;
@@ -34,10 +20,15 @@ import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -95,9 +86,11 @@ final class ProjectorBalancer {
         }
         List<Integer> homes = listHomeSets();
         Multiset<Integer> weights = HashMultiset.create();
-        for (Dataflow other : homes.size() == 1 ? List.<Dataflow>of() : metadata.dataflows().values()) {
+        for (Dataflow other :
+                homes.size() == 1 ? List.<Dataflow>of() : metadata.dataflows().values()) {
             boolean isReplaced = other.indexId() == definition.indexId() || other.indexId() == definition.relationId();
-            if (other.state() != Dataflow.State.RETIRED && (!isReplaced || other.definition().isChangeFeed())) {
+            if (other.state() != Dataflow.State.RETIRED
+                    && (!isReplaced || other.definition().isChangeFeed())) {
                 weights.add(other.projectorSpan().homeSet(), estimateWeight(other.definition()));
             }
         }
@@ -207,12 +200,16 @@ final class ProjectorBalancer {
                     previousOverloadedSets.clear(set);
                     resizeSpan(
                             dataflow,
-                            setLoad > SATURATED_LOAD ? getSetCount() : Math.min(getSetCount(), 2 * getCurrentSetCount(dataflow)),
-                            "its projectors are overloaded, and compute for %.0f%% of the time".formatted(100 * setLoad));
+                            setLoad > SATURATED_LOAD
+                                    ? getSetCount()
+                                    : Math.min(getSetCount(), 2 * getCurrentSetCount(dataflow)),
+                            "its projectors are overloaded, and compute for %.0f%% of the time"
+                                    .formatted(100 * setLoad));
                 });
     }
 
-    private void contractIfDue(Dataflow dataflow, @Nullable List<PartitionLoad> loads, double[] setLoads, boolean mayContract) {
+    private void contractIfDue(
+            Dataflow dataflow, @Nullable List<PartitionLoad> loads, double[] setLoads, boolean mayContract) {
         int setCount = loads == null || loads.stream().anyMatch(PartitionLoad::isStrained)
                 ? Integer.MAX_VALUE
                 : findFewestSets(dataflow, loads, setLoads);
@@ -223,7 +220,8 @@ final class ProjectorBalancer {
         if (isDue && loads != null && mayContract && hasExpiredStartCut(dataflow)) {
             contractionTimer.reset(dataflow.id());
             double load = loads.stream().mapToDouble(PartitionLoad::load).sum();
-            Dataflow contracted = resizeSpan(dataflow, setCount, "it needs %.0f%% of one node's projectors".formatted(100 * load));
+            Dataflow contracted =
+                    resizeSpan(dataflow, setCount, "it needs %.0f%% of one node's projectors".formatted(100 * load));
             addLoads(setLoads, dataflow.projectorSpan(), loads, -1);
             addLoads(setLoads, contracted.projectorSpan(), loads, 1);
         }
@@ -262,7 +260,8 @@ final class ProjectorBalancer {
 
     private static void addLoads(double[] setLoads, ProjectorSpan span, List<PartitionLoad> loads, int sign) {
         for (int partition = 0; partition < loads.size(); partition++) {
-            setLoads[span.computeSetIndex(partition, setLoads.length)] += sign * loads.get(partition).load();
+            setLoads[span.computeSetIndex(partition, setLoads.length)] +=
+                    sign * loads.get(partition).load();
         }
     }
 

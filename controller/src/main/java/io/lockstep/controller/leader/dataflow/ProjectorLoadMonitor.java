@@ -1,9 +1,5 @@
 package io.lockstep.controller.leader.dataflow;
 
-import java.util.ArrayList;
-
-import java.util.List;
-
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Iterables;
@@ -13,8 +9,10 @@ import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.view.ReplicaId;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +22,10 @@ final class ProjectorLoadMonitor {
     static final long SAMPLE_INTERVAL_NANOS = SECONDS.toNanos(5);
 
     /** A replica that catches up or is stuck does not show the load, and a slow machine overstates it. */
-    private static final Comparator<PartitionLoad> MOST_REPRESENTATIVE_FIRST =
-            Comparator.comparing(PartitionLoad::isLagging).thenComparing(PartitionLoad::isLoopBusy).thenComparingDouble(PartitionLoad::load);
+    private static final Comparator<PartitionLoad> MOST_REPRESENTATIVE_FIRST = Comparator.comparing(
+                    PartitionLoad::isLagging)
+            .thenComparing(PartitionLoad::isLoopBusy)
+            .thenComparingDouble(PartitionLoad::load);
 
     /** Where machines are shared, a loop that gets this much CPU time waits for a core during most of the rest. */
     private static final int BUSY_LOOP_PERCENT = 55;
@@ -91,9 +91,9 @@ final class ProjectorLoadMonitor {
             // A restart resets the count.
             if (previousNanos != null && previousNanos <= progress.usage().busyNanos()) {
                 var sample = new PartitionLoad(
-(double) (progress.usage().busyNanos() - previousNanos) / elapsedNanos,
-nodes.getKnownCut(nodeId, progress) - progress.appliedCut() > DataflowHealth.CAUGHT_UP_LAG_CUTS,
-progress.usage().loopCpuPercent() > BUSY_LOOP_PERCENT);
+                        (double) (progress.usage().busyNanos() - previousNanos) / elapsedNanos,
+                        nodes.getKnownCut(nodeId, progress) - progress.appliedCut() > DataflowHealth.CAUGHT_UP_LAG_CUTS,
+                        progress.usage().loopCpuPercent() > BUSY_LOOP_PERCENT);
                 best = best == null || MOST_REPRESENTATIVE_FIRST.compare(sample, best) < 0 ? sample : best;
             }
         }
