@@ -24,4 +24,16 @@ batch executor needs no rule of its own.
 
 ## Known costs
 
-A rebuilt list is one uninterrupted step of the event loop, up to the limit of a row. In a query, a `LATERAL` subquery reads all of its rows unless the outer key is a constant.
+A rebuilt list is one uninterrupted step of the event loop, up to the limit of a row.
+
+## Plain views, windows and `LATERAL` in queries
+
+Only the chosen options were built, and none was compared by time.
+
+| Construct | Chosen | Rejected |
+| --- | --- | --- |
+| Plain view | A `View` without an index, whose stored plan the binder puts in place of its scan. Dependencies, renames, grants and backups then work as for any view | Binding its text in each statement, whose names go out of date with a rename |
+| Moving frames | Each range of a frame is a queue of two stacks, so a row costs constant time | Subtracting the row that leaves, which `min` cannot do and which keeps a wrong numeric scale. Computing each frame again is quadratic, and remains for floating-point sums, whose result depends on the order |
+| `LATERAL` with a limit, an aggregate or another use of the outer row | A correlated `ARRAY` subquery and `unnest`, which reads the keys of a batch of outer rows in one request | The join that views use. It ranks all reviews to show those of 20 products |
+
+A window holds one partition in memory and does not spill.

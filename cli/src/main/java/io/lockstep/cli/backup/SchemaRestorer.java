@@ -16,6 +16,7 @@ import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.Declaration;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.InvalidDefinition;
+import io.lockstep.sql.catalog.RelationKind;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.catalog.View;
@@ -119,10 +120,9 @@ final class SchemaRestorer {
             restoreIndexes(view);
             return view;
         }
-        String message = "materialized view \"%s\" is invalid since a restore, and must be replaced or dropped: %s"
-                .formatted(view.name(), failure);
-        View invalid =
-                new View(view.id(), view.name(), view.columns(), view.plan(), view.sql(), view.isFlat(), message);
+        String message = "%s \"%s\" is invalid since a restore, and must be replaced or dropped: %s"
+                .formatted(RelationKind.of(view), view.name(), failure);
+        View invalid = view.withBindingError(message);
         restoredById.put(view.id(), invalid);
         saved.getIndexes(view.id()).forEach(index -> restoredById.put(index.id(), index));
         publishCatalog(getRestoredCatalog());

@@ -61,7 +61,7 @@ final class AdminCommands {
                 && value != null) {
             var _ = Settings.DEFAULTS.withAll(catalog.getDatabase().settings()).with(name, value);
         }
-        validateViews(change);
+        validateViews(catalog, change);
         FollowedTables.checkSchemaChange(session, catalog, change);
         noteFanOuts(session, catalog, change);
 
@@ -202,10 +202,12 @@ final class AdminCommands {
 
     private static void noteFanOuts(
             Session session, Catalog catalog, View view, List<SortKey> keys, String indexDescription) {
-        Set<String> tableNames =
-                view.isFlat() || view.bindingError() != null || view.columns().isEmpty()
-                        ? Set.of()
-                        : FanOuts.listTables(Plans.inlineViews(view.plan(), catalog), keys);
+        Set<String> tableNames = view.isFlat()
+                        || view.isPlain()
+                        || view.bindingError() != null
+                        || view.columns().isEmpty()
+                ? Set.of()
+                : FanOuts.listTables(Plans.inlineViews(view.plan(), catalog), keys);
         if (!tableNames.isEmpty()) {
             session.sendNotice(
                     "a change to a row of %s can rewrite all rows that are joined to it in %s, whose reads wait for that"
@@ -213,12 +215,19 @@ final class AdminCommands {
         }
     }
 
-    private static void validateViews(CatalogChange change) {
+    private static void validateViews(Catalog catalog, CatalogChange change) {
         switch (change) {
-            case CatalogChange.CreateView(View view) -> ViewQueryValidator.validate(view.plan());
-            case CatalogChange.ReplaceView(View view) -> ViewQueryValidator.validate(view.plan());
-            case CatalogChange.Batch batch -> batch.changes().forEach(AdminCommands::validateViews);
+            case CatalogChange.CreateView(View view) -> validateView(catalog, view);
+            case CatalogChange.ReplaceView(View view) -> validateView(catalog, view);
+            case CatalogChange.Batch batch -> batch.changes().forEach(part -> validateViews(catalog, part));
             default -> {}
+        }
+    }
+
+    /** The controller checks the materialized views above a plain view that is replaced. */
+    private static void validateView(Catalog catalog, View view) {
+        if (!view.isPlain()) {
+            ViewQueryValidator.validate(Plans.expandScans(view.plan(), catalog));
         }
     }
 }

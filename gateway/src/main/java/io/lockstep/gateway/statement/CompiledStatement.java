@@ -32,6 +32,7 @@ import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.SqlType;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -278,9 +279,17 @@ final class CompiledStatement {
                                 bound.lockingQueries().stream().map(LockingQuery::combinePlans))
                         .toList());
         WritePlan writePlan = findWritePlan();
-        return writePlan == null
-                ? List.of(reads)
-                : List.of(Plans.scanTable(schema.getTable(writePlan.tableId())), reads);
+        List<Plan> plans = new ArrayList<>();
+        // The other plans have the queries of plain views in place of their scans.
+        bound.requiredGrants().stream()
+                .map(grant -> schema.findView(grant.relationId()))
+                .filter(view -> view != null && view.isPlain())
+                .forEach(view -> plans.add(Plans.scanView(view)));
+        if (writePlan != null) {
+            plans.add(Plans.scanTable(schema.getTable(writePlan.tableId())));
+        }
+        plans.add(reads);
+        return plans;
     }
 
     /** Returns the plan of a query, or one that contains the source and the subqueries of a write. */

@@ -36,6 +36,9 @@ public final class ViewQueryValidator {
             throw refuseUnboundedRank();
         }
         switch (node) {
+            case Plan.WindowCalls window ->
+                throw refuse("the window function " + window.calls().getLast().getSqlName())
+                        .withHint("Use it in a query or a plain view that reads the materialized view.");
             case Plan.Recursion _ -> throw refuse("WITH RECURSIVE");
             case Plan.SystemScan scan -> throw refuse("reading the system relation " + scan.name());
 

@@ -52,6 +52,7 @@ final class Analysis {
     private final BitSet inferredParameters = new BitSet();
     private final Map<List<Object>, Integer> repeatableSubqueryIds = new HashMap<>();
     private final IdentityHashMap<QuerySyntax.NamedQuery, CommonTable> repeatedQueries = new IdentityHashMap<>();
+    private boolean bindsDefinition;
     private boolean bindsView;
     private boolean bindsStoredDefinition;
     private int subqueryCount;
@@ -114,9 +115,14 @@ final class Analysis {
         return lockingPlanners;
     }
 
-    /** Records that the statement defines a view, whose optimizer breaks all ties. */
-    void recordViewDefinition() {
-        bindsView = true;
+    void recordViewDefinition(boolean isPlain) {
+        bindsDefinition = true;
+        bindsView = !isPlain;
+    }
+
+    /** Returns whether the statement defines a view of either kind. */
+    boolean bindsDefinition() {
+        return bindsDefinition;
     }
 
     /** Records that the statement was accepted earlier, when relations that its plan does not read may have existed. */
@@ -128,6 +134,7 @@ final class Analysis {
         return bindsStoredDefinition;
     }
 
+    /** Returns whether the statement defines a materialized view, whose optimizer breaks all ties. */
     boolean bindsView() {
         return bindsView;
     }
@@ -172,7 +179,7 @@ final class Analysis {
                 : repeatableSubqueryIds.computeIfAbsent(List.of(kind, plan), _ -> newId);
     }
 
-    int assignRecursionId() {
+    int assignUniqueId() {
         return subqueryCount++;
     }
 

@@ -23,6 +23,7 @@ import io.lockstep.sql.type.TypeKind;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Binds parsed statements under one catalog version. */
@@ -93,14 +94,14 @@ public final class Analyzer {
                         export.options()));
             case Statement.Subscribe subscribe -> {
                 int relationId = analysis.getRelations()
-                        .getTableOrView(subscribe.relation())
+                        .getStoredRelation(subscribe.relation())
                         .id();
                 analysis.getRelations().requireGrant(relationId, Grant.Operation.SELECT);
                 yield BoundCommand.withoutRows(
                         new Command.Subscribe(relationId, subscribe.afterCut(), subscribe.options()));
             }
             case Statement.Lock lock -> {
-                lock.names().forEach(analysis.getRelations()::scanRelation);
+                lock.names().forEach(name -> analysis.getRelations().scanRelation(name, UnaryOperator.identity()));
                 yield BoundCommand.withoutRows(new SessionCommand.HoldSnapshot());
             }
             case Statement.Explain explain ->

@@ -12,12 +12,10 @@ import io.lockstep.sql.expression.ResolvedAggregate;
 import io.lockstep.sql.function.AggregateFunction;
 import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.plan.AggregateCall;
-import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.syntax.SortItem;
 import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -175,22 +173,11 @@ final class CallBinder {
     }
 
     Expression bindWindowCall(Term.WindowCall window) {
-        DerivedColumns columns = getDerivedColumns(SqlState.WINDOWING_ERROR, "window");
-        for (Plan.RankFunction function : Plan.RankFunction.values()) {
-            if (window.call().equals(Term.Call.of(function.name().toLowerCase(Locale.ROOT), List.of()))) {
-                return columns.add(new DerivedColumns.Rank(
-                        function,
-                        window.partitionBy().stream()
-                                .map(term -> bindSortValue(term, "PARTITION BY"))
-                                .toList(),
-                        bindOrdering(window.order())));
-            }
-        }
-        throw SqlException.unsupported("window function " + window.call().name())
-                .withHint("The window functions are row_number(), rank() and dense_rank().");
+        return new WindowBinder(analysis.getFactory(), terms, getDerivedColumns(SqlState.WINDOWING_ERROR, "window"))
+                .bind(window);
     }
 
-    private DerivedColumns.Ordering bindOrdering(List<SortItem> items) {
+    DerivedColumns.Ordering bindOrdering(List<SortItem> items) {
         return new DerivedColumns.Ordering(
                 items.stream()
                         .map(item -> bindSortValue(item.term(), "ORDER BY"))
@@ -200,7 +187,7 @@ final class CallBinder {
                         .toList());
     }
 
-    private Expression bindSortValue(Term term, String construct) {
+    Expression bindSortValue(Term term, String construct) {
         return KeyTypes.toSortValue(analysis.getFactory(), terms.bindStandalone(term), construct);
     }
 

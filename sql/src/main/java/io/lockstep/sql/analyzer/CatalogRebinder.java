@@ -9,6 +9,7 @@ import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.InvalidDefinition;
+import io.lockstep.sql.catalog.RelationKind;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.UndoRecord;
@@ -97,15 +98,17 @@ public final class CatalogRebinder {
         View view = stored.getView(viewId);
         try {
             rebound = new ViewRebinder(stored, view, this::rebindView, timeZones).bindText();
-            viewValidator.accept(rebound.plan());
+            if (!view.isPlain()) {
+                viewValidator.accept(rebound.plan());
+            }
             for (Index index : stored.getIndexes(viewId)) {
                 KeyTypes.requireCanonical(
                         Lists.transform(index.getColumns(), rebound.plan().types()::get), "an index");
             }
         } catch (RuntimeException | StackOverflowError e) {
             // Also after a defect in a binder, which would otherwise keep the cluster from starting.
-            String message = describeFailure("materialized view \"" + view.name() + "\"", e);
-            rebound = new View(viewId, view.name(), view.columns(), view.plan(), view.sql(), view.isFlat(), message);
+            String message = describeFailure(RelationKind.of(view) + " \"" + view.name() + "\"", e);
+            rebound = view.withBindingError(message);
         }
         reboundViews.put(viewId, rebound);
         return rebound;

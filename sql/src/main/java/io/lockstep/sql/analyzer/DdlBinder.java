@@ -136,8 +136,12 @@ final class DdlBinder {
     private Command bindCreateView(DdlSyntax.CreateView create) {
         String storedName = relations.getNewName(create.name());
         if (create.orReplace() && catalog.findRelation(storedName) != null) {
-            int id = getViewId(
-                    new RelationName(Namespace.PUBLIC, storedName, create.name().position()));
+            int id = relations
+                    .getRelation(
+                            new RelationName(
+                                    Namespace.PUBLIC, storedName, create.name().position()),
+                            create.isPlain() ? RelationKind.VIEW : RelationKind.MATERIALIZED_VIEW)
+                    .id();
             return createCommand(new CatalogChange.ReplaceView(qualifyText(bindView(create, id), storedName)));
         }
         return bindCreate(
@@ -155,7 +159,8 @@ final class DdlBinder {
             var _ = new QueryBinder(textAnalysis, Scope.EMPTY).bind(SqlParser.parseQuery(sql));
             Map<FromItem.Named, String> names = new HashMap<>();
             textAnalysis.getRelationReferences().stream()
-                    .filter(reference -> reference.name().schema() == null)
+                    .filter(reference ->
+                            reference.name().schema() == null && relations.findRelation(reference.name()) != null)
                     .forEach(reference -> names.put(
                             reference,
                             relations
@@ -165,7 +170,15 @@ final class DdlBinder {
                                             .name())));
             sql = SqlText.replaceNames(sql, names, Map.of());
         }
-        return new View(view.id(), storedName, view.columns(), view.plan(), sql, view.isFlat());
+        return new View(
+                view.id(),
+                storedName,
+                view.columns(),
+                view.plan(),
+                sql,
+                view.isFlat(),
+                /* bindingError= */ null,
+                view.isPlain());
     }
 
     private Command bindAlterSequence(DdlSyntax.AlterSequence alter) {
@@ -210,14 +223,14 @@ final class DdlBinder {
     }
 
     View bindView(DdlSyntax.CreateView create, int id) {
-        analysis.recordViewDefinition();
+        analysis.recordViewDefinition(create.isPlain());
         BoundQuery query =
                 new QueryBinder(analysis, Scope.EMPTY).bind(create.query()).withColumnNames(create.columnNames());
         if (query.columns().isEmpty()) {
             throw SqlException.unsupported("a view without columns");
         }
         if (Plans.containsExpression(query.plan(), KeyTypes::parsesEnum)) {
-            throw SqlException.unsupported("a cast from text to an enum in a materialized view");
+            throw SqlException.unsupported("a cast from text to an enum in a view");
         }
         RelationResolver.checkDistinctColumns(Lists.transform(query.columns(), ResultColumn::name));
         List<ResultColumn> columns = query.columns().stream()
@@ -227,9 +240,13 @@ final class DdlBinder {
                 id,
                 create.name().name(),
                 columns,
-                Optimizer.optimizeView(ViewTimeZone.storeZone(query.plan(), analysis.getSession())),
+                create.isPlain()
+                        ? Optimizer.pruneColumns(query.plan())
+                        : Optimizer.optimizeView(ViewTimeZone.storeZone(query.plan(), analysis.getSession())),
                 create.sql(),
-                create.isFlat());
+                create.isFlat(),
+                /* bindingError= */ null,
+                create.isPlain());
     }
 
     private CatalogChange bindRename(CatalogObject relation, String localName) {

@@ -1,5 +1,9 @@
 package io.lockstep.sql.analyzer;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Enums;
+import com.google.common.collect.Iterables;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Expression;
@@ -9,9 +13,12 @@ import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
+import io.lockstep.sql.plan.WindowCall;
+import io.lockstep.sql.syntax.WindowSyntax;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -20,7 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The values of one SELECT that need a plan node of their own: aggregates, ranks and the rows of set-returning
+ * The values of one SELECT that need a plan node of their own: aggregates, window functions and the rows of set-returning
  * functions. While the SELECT is bound, each is a placeholder column numbered after the input's columns; {@link
  * #project} then builds the nodes and replaces the placeholders.
  */
@@ -31,7 +38,11 @@ final class DerivedColumns {
     /** {@code occurrence} distinguishes equal volatile calls. */
     record Aggregation(AggregateCall call, Ordering order, int occurrence) implements Definition {}
 
-    record Rank(Plan.RankFunction function, List<Expression> partition, Ordering order) implements Definition {}
+    /** The columns of {@code call} refer to {@code operands}. */
+    record Windowed(WindowCall call, List<Expression> operands, Partitioning partitioning) implements Definition {}
+
+    /** The PARTITION BY and ORDER BY clauses of a window. */
+    record Partitioning(List<Expression> keys, Ordering order) {}
 
     /** An element of {@code array}, or its position. */
     record Element(Expression array, boolean isPosition) implements Definition {}
@@ -41,14 +52,16 @@ final class DerivedColumns {
 
     private final ExpressionFactory factory;
     private final int inputWidth;
+    private final Map<String, WindowSyntax> namedWindows;
     private final List<Definition> definitions = new ArrayList<>();
     private final Map<Definition, Integer> plannedIndexes = new HashMap<>();
     private Plan plan;
     private @Nullable List<Expression> groupKeys;
     private boolean sharesVolatileAggregates;
 
-    DerivedColumns(ExpressionFactory factory, Plan input) {
+    DerivedColumns(ExpressionFactory factory, Plan input, Map<String, WindowSyntax> namedWindows) {
         this.factory = factory;
+        this.namedWindows = namedWindows;
         plan = input;
         inputWidth = input.types().size();
     }
@@ -62,6 +75,7 @@ final class DerivedColumns {
                 inputWidth + definitions.indexOf(definition),
                 switch (definition) {
                     case Aggregation aggregation -> aggregation.call().type();
+                    case Windowed windowed -> windowed.call().type();
                     case Element element
                     when !element.isPosition() -> element.array().type().elementType();
                     default -> SqlType.BIGINT;
@@ -89,6 +103,15 @@ final class DerivedColumns {
                 .anyMatch(column -> column >= inputWidth && definitions.get(column - inputWidth) instanceof Element);
     }
 
+    boolean usesWindow(Expression expression) {
+        return Expressions.getReferencedColumns(expression).stream()
+                .anyMatch(column -> column >= inputWidth && definitions.get(column - inputWidth) instanceof Windowed);
+    }
+
+    Map<String, WindowSyntax> getNamedWindows() {
+        return namedWindows;
+    }
+
     boolean isDerived(Expression expression) {
         return Expressions.getReferencedColumns(expression).length() > inputWidth;
     }
@@ -97,12 +120,14 @@ final class DerivedColumns {
         return definitions.stream().anyMatch(Aggregation.class::isInstance);
     }
 
-    /** Returns the operands of ranks and set-returning functions, which are evaluated after grouping. */
+    /** Returns the operands of window and set-returning functions, which are evaluated after grouping. */
     List<Expression> getOperandsAfterGrouping() {
         return definitions.stream()
                 .flatMap(definition -> switch (definition) {
                     case Aggregation _ -> Stream.<Expression>empty();
-                    case Rank rank -> Stream.concat(rank.partition().stream(), rank.order().values().stream());
+                    case Windowed(WindowCall _, List<Expression> operands, Partitioning window) ->
+                        Stream.of(operands, window.keys(), window.order().values())
+                                .flatMap(List::stream);
                     case Element element -> Stream.of(element.array());
                 })
                 .toList();
@@ -129,14 +154,13 @@ final class DerivedColumns {
 
     /** Returns the plan that computes {@code outputs}. */
     Plan.Project project(List<Expression> outputs) {
-        for (Definition definition : definitions) {
-            if (definition instanceof Rank rank) {
-                List<Integer> partitionColumns = appendColumns(rank.partition());
-                List<SortKey> order = appendOrdering(rank.order());
-                plannedIndexes.put(rank, plan.types().size());
-                plan = new Plan.Window(plan, rank.function(), partitionColumns, order);
-            }
+        Map<Partitioning, List<Windowed>> callsByWindow = new LinkedHashMap<>();
+        for (Windowed call : Iterables.filter(definitions, Windowed.class)) {
+            callsByWindow
+                    .computeIfAbsent(call.partitioning(), _ -> new ArrayList<>())
+                    .add(call);
         }
+        callsByWindow.forEach(this::addWindow);
         List<Expression> arrays = definitions.stream()
                 .filter(Element.class::isInstance)
                 .map(definition -> ((Element) definition).array())
@@ -154,6 +178,34 @@ final class DerivedColumns {
                             .plan();
         }
         return new Plan.Project(plan, outputs.stream().map(this::resolve).toList());
+    }
+
+    /** Calls over one window share a node, so that they order ties alike. Ranks alone need no buffer, and views can maintain them. */
+    private void addWindow(Partitioning window, List<Windowed> calls) {
+        if (calls.stream().allMatch(call -> findRankFunction(call) != null)) {
+            for (Windowed call : calls) {
+                List<Integer> partitionColumns = appendColumns(window.keys());
+                List<SortKey> order = appendOrdering(window.order());
+                plannedIndexes.put(call, plan.types().size());
+                plan = new Plan.Window(plan, requireNonNull(findRankFunction(call)), partitionColumns, order);
+            }
+            return;
+        }
+        List<Integer> partitionColumns = appendColumns(window.keys());
+        List<SortKey> order = appendOrdering(window.order());
+        List<WindowCall> plannedCalls = calls.stream()
+                .map(call -> call.call().remapColumns(appendColumns(call.operands())::get))
+                .toList();
+        for (int i = 0; i < calls.size(); i++) {
+            plannedIndexes.put(calls.get(i), plan.types().size() + i);
+        }
+        plan = new Plan.WindowCalls(plan, partitionColumns, order, plannedCalls);
+    }
+
+    private static Plan.@Nullable RankFunction findRankFunction(Windowed call) {
+        return Enums.getIfPresent(
+                        Plan.RankFunction.class, call.call().function().name())
+                .orNull();
     }
 
     private List<SortKey> appendOrdering(Ordering order) {

@@ -90,7 +90,7 @@ final class DropBinder {
     private void dropDependents() {
         for (View view : catalog.listDerivedViews(droppedIds)) {
             if (droppedIds.add(view.id())) {
-                notices.add("drop cascades to materialized view " + view.name());
+                notices.add("drop cascades to " + view.describe());
             }
         }
         droppedIds.stream()

@@ -7,6 +7,7 @@ import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.LateralJoin;
+import io.lockstep.sql.plan.LateralLoop;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
@@ -23,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +78,8 @@ final class FromBinder {
                         Source source = createSource(
                                 commonTable != null
                                         ? commonTable.addReference(analysis, scope)
-                                        : analysis.getRelations().scanRelation(named.name()),
+                                        : analysis.getRelations()
+                                                .scanRelation(named.name(), new PlainViewExpander(analysis)::expand),
                                 named.alias(),
                                 named.name().name());
                         analysis.getFromItemNames()
@@ -154,9 +157,14 @@ final class FromBinder {
         BoundQuery query = new QueryBinder(analysis, new Scope(List.of(), correlation, scope.commonTables()))
                 .bind(derived.query());
         checkLateralReferences(input, correlation.arguments, "a subquery");
-        LateralJoin lateral = LateralJoin.tryCreate(query.plan(), correlation.arguments);
-        if (lateral == null) {
-            throw SqlException.unsupported("this LATERAL subquery")
+        // A join would rank or aggregate the rows of all keys, whichever the outer rows have.
+        boolean prefersLoop = !analysis.bindsDefinition()
+                && !correlation.arguments.isEmpty()
+                && Plans.containsNode(
+                        query.plan(), node -> node instanceof Plan.Limit || node instanceof Plan.Aggregate);
+        LateralJoin lateral = prefersLoop ? null : LateralJoin.tryCreate(query.plan(), correlation.arguments);
+        if (lateral == null && analysis.bindsView()) {
+            throw SqlException.unsupported("this LATERAL subquery in a materialized view")
                     .withHint(
                             "It may use the outer row in its select list and in equalities of its WHERE clause, with a constant LIMIT and no volatile function.");
         }
@@ -166,8 +174,17 @@ final class FromBinder {
         if (isLeftJoin) {
             markOuterJoined(right.fields());
         }
+        Expression condition = join == null ? Expressions.TRUE : bindCondition(join, fields);
         return new Source(
-                lateral.join(input.plan(), isLeftJoin, join == null ? Expressions.TRUE : bindCondition(join, fields)),
+                lateral != null
+                        ? lateral.join(input.plan(), isLeftJoin, condition)
+                        : LateralLoop.join(
+                                input.plan(),
+                                query.plan(),
+                                correlation.arguments,
+                                isLeftJoin,
+                                condition,
+                                plan -> analysis.assignSubqueryId(Expression.SubqueryKind.ARRAY, plan)),
                 fields);
     }
 
@@ -186,7 +203,10 @@ final class FromBinder {
                 && call.arguments().isEmpty()
                 && !function.hasOrdinality()
                 && SystemCatalog.findColumns(recordSet.toString()) != null) {
-            return createSource(analysis.getRelations().scanRelation(recordSet), function.alias(), call.name());
+            return createSource(
+                    analysis.getRelations().scanRelation(recordSet, UnaryOperator.identity()),
+                    function.alias(),
+                    call.name());
         }
         boolean isLateral = checkLateralReferences(input, call);
         TermBinder terms = new TermBinder(analysis, scope.withFields(input.fields()), "functions in FROM");

@@ -33,7 +33,7 @@ final class IndexBinder {
     IndexBinder(Analysis analysis, DdlSyntax.CreateIndex syntax) {
         this.analysis = analysis;
         this.syntax = syntax;
-        relation = analysis.getRelations().getTableOrView(syntax.relation());
+        relation = analysis.getRelations().getStoredRelation(syntax.relation());
         String qualifier = syntax.relation().name();
         scope = Scope.EMPTY.withFields(
                 relation instanceof Table table

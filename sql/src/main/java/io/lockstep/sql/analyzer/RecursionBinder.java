@@ -25,7 +25,7 @@ record RecursionBinder(Analysis analysis, Scope scope, QuerySyntax.NamedQuery sy
                 .map(column -> ResultColumn.of(column.name(), column.type()))
                 .toList();
         Plan.SystemScan previousRows = new Plan.SystemScan(
-                syntax.alias().name() + " (recursion " + analysis.assignRecursionId() + ")",
+                syntax.alias().name() + " (recursion " + analysis.assignUniqueId() + ")",
                 Plans.getOrdinals(columns.size()),
                 columns);
         CommonTable reference = new CommonTable(new BoundQuery(previousRows, columns), scope);

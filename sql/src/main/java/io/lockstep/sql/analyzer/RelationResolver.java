@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of relations and types, and records what a statement needs of them. */
@@ -109,15 +110,22 @@ final class RelationResolver {
     }
 
     CatalogObject getTableOrView(RelationName name) {
-        CatalogObject relation = getRelation(name, RelationKind.TABLE, RelationKind.MATERIALIZED_VIEW);
+        CatalogObject relation =
+                getRelation(name, RelationKind.TABLE, RelationKind.MATERIALIZED_VIEW, RelationKind.VIEW);
         if (relation instanceof View view) {
             view.checkValid();
         }
         return relation;
     }
 
-    /** Returns a scan of the visible columns of a system relation, table or view. */
-    BoundQuery scanRelation(RelationName name) {
+    /** Like {@link #getTableOrView}, but refuses a plain view. */
+    CatalogObject getStoredRelation(RelationName name) {
+        var _ = getRelation(name, RelationKind.TABLE, RelationKind.MATERIALIZED_VIEW);
+        return getTableOrView(name);
+    }
+
+    /** Returns a scan of the visible columns of a system relation, table or view. {@code plainViewExpander} takes that of a view. */
+    BoundQuery scanRelation(RelationName name, UnaryOperator<Plan> plainViewExpander) {
         BoundQuery systemScan = findSystemRelation(name);
         if (systemScan != null) {
             return systemScan;
@@ -129,7 +137,7 @@ final class RelationResolver {
         requireGrant(relation.id(), Grant.Operation.SELECT);
         Plan scan = relation instanceof Table table
                 ? new Plan.TableScan(table, table.getVisibleColumns())
-                : Plans.scanView((View) relation);
+                : plainViewExpander.apply(Plans.scanView((View) relation));
         return new BoundQuery(
                 expandsViews ? Plans.expandScans(scan, catalog) : scan, catalog.getColumns(relation.id()));
     }

@@ -44,8 +44,10 @@ final class SelectBinder {
         this.select = select;
         this.scope = scope;
         Expression where = new TermBinder(analysis, scope, "WHERE").bindCondition(select.where());
-        derivedColumns =
-                new DerivedColumns(analysis.getFactory(), Plans.addFilter(input, Expressions.splitConjuncts(where)));
+        derivedColumns = new DerivedColumns(
+                analysis.getFactory(),
+                Plans.addFilter(input, Expressions.splitConjuncts(where)),
+                WindowBinder.resolveAll(select.windows()));
         terms = new TermBinder(analysis, scope, "SELECT", derivedColumns);
         selectList = SelectList.bind(select.items(), scope, terms, unknownTypes);
         outputs = new ArrayList<>(selectList.values());

@@ -163,7 +163,7 @@ final class TableBinder {
         if (drop.isCascade()) {
             for (View view : findViewsOfColumn(ordinal)) {
                 cascadedDrops.add(new CatalogChange.Drop(view.id()));
-                notices.add("drop cascades to materialized view " + view.name());
+                notices.add("drop cascades to " + view.describe());
             }
         }
         draft.updateColumn(ordinal, TableColumn::markDropped);

@@ -151,6 +151,7 @@ final class ViewRebinder {
                 /* orReplace= */ false,
                 Lists.transform(view.columns(), ResultColumn::name),
                 view.isFlat(),
+                view.isPlain(),
                 query,
                 view.sql());
         View rebound = timeZones.bindLike(
@@ -210,7 +211,8 @@ final class ViewRebinder {
                         input.plan(),
                         input.sql(),
                         input.isFlat(),
-                        input.bindingError()));
+                        input.bindingError(),
+                        input.isPlain()));
             }
         }
         return inputs;

@@ -139,7 +139,7 @@ final class CatalogValidator {
         if (knownSize != null) {
             return knownSize;
         }
-        String dependent = "materialized view " + view.name();
+        String dependent = view.describe();
         if (!ancestorIds.add(view.id())) {
             throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, dependent + " would depend on itself");
         }

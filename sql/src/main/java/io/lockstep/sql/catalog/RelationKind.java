@@ -6,13 +6,14 @@ import java.util.Locale;
 public enum RelationKind {
     TABLE,
     MATERIALIZED_VIEW,
+    VIEW,
     INDEX,
     SEQUENCE;
 
     public static RelationKind of(CatalogObject relation) {
         return switch (relation) {
             case Table _ -> TABLE;
-            case View _ -> MATERIALIZED_VIEW;
+            case View view -> view.isPlain() ? VIEW : MATERIALIZED_VIEW;
             case Index _ -> INDEX;
             case Sequence _ -> SEQUENCE;
             default -> throw new IllegalArgumentException("not a relation: " + relation);

@@ -10,11 +10,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A materialized view. {@code plan} scans tables and other views; {@link Plans#inlineViews} makes it self-contained.
+ * A materialized or plain view. {@code plan} scans tables and other views; {@link Plans#inlineViews} makes it self-contained.
  *
  * @param sql the text of the defining query
  * @param isFlat whether {@code WITH (join_strategy = 'flat')} forbids lookup joins
  * @param bindingError null unless the view is an {@link InvalidDefinition}; then {@code plan} only names its inputs
+ * @param isPlain whether it stores no rows. Its {@code plan} is then not optimized, and may have whatever a query may
  */
 public record View(
         int id,
@@ -23,18 +24,19 @@ public record View(
         Plan plan,
         String sql,
         boolean isFlat,
-        @Nullable String bindingError)
+        @Nullable String bindingError,
+        boolean isPlain)
         implements CatalogObject {
     public View(int id, String name, List<ResultColumn> columns, Plan plan, String sql, boolean isFlat) {
-        this(id, name, columns, plan, sql, isFlat, null);
+        this(id, name, columns, plan, sql, isFlat, null, false);
     }
 
     /** Throws if the view is an {@link InvalidDefinition}. */
     public void checkValid() {
         if (bindingError != null) {
             throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, bindingError)
-                    .withHint(
-                            "Correct it with CREATE OR REPLACE MATERIALIZED VIEW, or drop it. pg_matviews has its query.");
+                    .withHint("Correct it with CREATE OR REPLACE %s, or drop it. %s has its query."
+                            .formatted(RelationKind.of(this).getKeywords(), isPlain ? "pg_views" : "pg_matviews"));
         }
     }
 
@@ -51,6 +53,15 @@ public record View(
     }
 
     View withIdentity(int newId, String newName) {
-        return new View(newId, newName, columns, plan, sql, isFlat, bindingError);
+        return new View(newId, newName, columns, plan, sql, isFlat, bindingError, isPlain);
+    }
+
+    public View withBindingError(String message) {
+        return new View(id, name, columns, plan, sql, isFlat, message, isPlain);
+    }
+
+    /** Returns its kind and its name, for messages. */
+    public String describe() {
+        return RelationKind.of(this) + " " + name;
     }
 }

@@ -136,13 +136,22 @@ final class OperatorFactory {
             case Plan.Sort node -> addSort(createOperator(node.input()), node.keys(), rowLimit);
             case Plan.Limit node ->
                 createLimit(node.count(), node.offset(), limit -> createOperator(node.input(), limit));
-            case Plan.Window node -> {
-                List<SortKey> keys = Stream.concat(
-                                node.partitionColumns().stream().map(SortKey::ascending), node.order().stream())
-                        .toList();
-                yield new MapOperator(addSort(createOperator(node.input()), keys, rowLimit), new RankMapper(node));
-            }
+            case Plan.Window node ->
+                new MapOperator(
+                        sortPartitions(node.input(), node.partitionColumns(), node.order(), rowLimit),
+                        new RankMapper(node));
+            case Plan.WindowCalls node ->
+                new WindowOperator(
+                        task,
+                        sortPartitions(node.input(), node.partitionColumns(), node.order(), Long.MAX_VALUE),
+                        node);
         };
+    }
+
+    private Operator sortPartitions(Plan input, List<Integer> partitionColumns, List<SortKey> order, long rowLimit) {
+        List<SortKey> keys = Stream.concat(partitionColumns.stream().map(SortKey::ascending), order.stream())
+                .toList();
+        return addSort(createOperator(input), keys, rowLimit);
     }
 
     private SharedRows getSharedRows(Plan.Materialize node) {

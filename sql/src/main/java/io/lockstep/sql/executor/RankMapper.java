@@ -2,7 +2,6 @@ package io.lockstep.sql.executor;
 
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.SortKey;
-import io.lockstep.sql.type.Values;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +38,6 @@ final class RankMapper implements MapOperator.RowMapper {
     }
 
     private boolean differsFromPreviousRow(Object[] row, List<Integer> columns) {
-        Object[] previous = previousRow;
-        return previous == null
-                || columns.stream().anyMatch(column -> Values.compare(row[column], previous[column]) != 0);
+        return previousRow == null || Rows.differIn(row, previousRow, columns);
     }
 }

@@ -2,6 +2,7 @@ package io.lockstep.sql.executor;
 
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.plan.SortKey;
+import io.lockstep.sql.type.Values;
 import io.lockstep.storage.KeyCodec;
 import java.util.List;
 
@@ -31,5 +32,10 @@ final class Rows {
         for (SortKey key : keys) {
             KeyCodec.writeValue(output, row[key.column()], key.descending(), key.nullsFirst());
         }
+    }
+
+    /** Two nulls count as equal. */
+    static boolean differIn(Object[] left, Object[] right, List<Integer> columns) {
+        return columns.stream().anyMatch(column -> Values.compare(left[column], right[column]) != 0);
     }
 }

@@ -1,7 +1,6 @@
 package io.lockstep.sql.parser;
 
 import io.lockstep.sql.expression.Expression;
-import io.lockstep.sql.syntax.SortItem;
 import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
@@ -26,7 +25,7 @@ final class CallParser {
             tokens.expect(")");
         }
         Term.Call call = new Term.Call(plain.name(), plain.arguments(), plain.isDistinct(), plain.order(), filter);
-        return tokens.accept("over") ? tokens.readParenthesized(content -> parseWindow(call, content)) : call;
+        return tokens.accept("over") ? WindowParser.parseCall(call, tokens) : call;
     }
 
     private static Term.Call parseArguments(String name, TokenCursor tokens) {
@@ -84,14 +83,5 @@ final class CallParser {
             arguments.addFirst(TermParser.parse(tokens));
         }
         return Term.Call.of(name, arguments);
-    }
-
-    private static Term parseWindow(Term.Call call, TokenCursor tokens) {
-        List<Term> partitionBy = tokens.accept("partition", "by") ? tokens.readList(TermParser::parse) : List.of();
-        List<SortItem> order = QueryConverter.parseOrderBy(tokens);
-        if (!tokens.isAtEnd()) {
-            throw tokens.createUnsupportedError("a window frame or named window");
-        }
-        return new Term.WindowCall(call, partitionBy, order);
     }
 }

@@ -43,23 +43,22 @@ final class DdlParser {
                 return kind;
             }
         }
-        SqlException error = tokens.createUnsupportedWordError(verb);
-        throw tokens.isAt("view") ? error.withHint("Use a MATERIALIZED VIEW, which is always up to date.") : error;
+        throw tokens.createUnsupportedWordError(verb);
     }
 
     private Statement parseCreate() {
         boolean orReplace = tokens.accept("or", "replace");
         boolean isUnique = tokens.accept("unique");
         RelationKind kind = parseKind("CREATE");
-        tokens.require(
-                (!orReplace || kind == RelationKind.MATERIALIZED_VIEW) && (!isUnique || kind == RelationKind.INDEX));
+        tokens.require((!orReplace || kind == RelationKind.MATERIALIZED_VIEW || kind == RelationKind.VIEW)
+                && (!isUnique || kind == RelationKind.INDEX));
         acceptConcurrently(kind);
         boolean ifNotExists = tokens.accept("if", "not", "exists");
         return new Statement.Definition(
                 "CREATE " + kind.getKeywords(),
                 switch (kind) {
                     case TABLE -> parseCreateTable(ifNotExists);
-                    case MATERIALIZED_VIEW -> parseCreateView(ifNotExists, orReplace);
+                    case MATERIALIZED_VIEW, VIEW -> parseCreateView(ifNotExists, orReplace, kind == RelationKind.VIEW);
                     case INDEX -> parseCreateIndex(ifNotExists, isUnique);
                     case SEQUENCE ->
                         new DdlSyntax.CreateSequence(
@@ -85,9 +84,12 @@ final class DdlParser {
         return new DdlSyntax.CreateTable(name, ifNotExists, actions);
     }
 
-    private DdlSyntax parseCreateView(boolean ifNotExists, boolean orReplace) {
+    private DdlSyntax parseCreateView(boolean ifNotExists, boolean orReplace, boolean isPlain) {
         RelationName name = tokens.readRelationName();
         List<String> columnNames = tokens.readOptionalNames();
+        if (isPlain && tokens.isAt("with")) {
+            throw tokens.createUnsupportedError("an option of a plain view");
+        }
         boolean isFlat = tokens.accept("with") && tokens.readParenthesized(DdlParser::parseIsFlatStrategy);
         if (tokens.isAt("using") || tokens.isAt("tablespace")) {
             rejectTrailingClause("CREATE MATERIALIZED VIEW ...");
@@ -97,7 +99,7 @@ final class DdlParser {
         var _ = tokens.acceptSuffix("with", "no", "data") || tokens.acceptSuffix("with", "data");
         String sql = tokens.getRemainingText();
         return new DdlSyntax.CreateView(
-                name, ifNotExists, orReplace, columnNames, isFlat, QueryConverter.parseQuery(tokens), sql);
+                name, ifNotExists, orReplace, columnNames, isFlat, isPlain, QueryConverter.parseQuery(tokens), sql);
     }
 
     private static boolean parseIsFlatStrategy(TokenCursor option) {

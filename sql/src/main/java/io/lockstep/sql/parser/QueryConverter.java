@@ -13,6 +13,7 @@ import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +102,8 @@ final class QueryConverter {
     }
 
     private static QuerySyntax convertSimpleSelect(GrammarNode node) {
-        node.allowOnly("valuesClause relationExpr targetList fromClause whereClause groupClause havingClause");
+        node.allowOnly(
+                "valuesClause relationExpr targetList fromClause whereClause groupClause havingClause windowClause");
         if (node.hasChild("valuesClause")) {
             return new QuerySyntax.ValuesList(node.readClause(
                             "valuesClause", tokens -> tokens.readList(TermParser::parseParenthesizedList), "values")
@@ -126,7 +128,9 @@ final class QueryConverter {
                 convertWhere(node),
                 node.readClause("groupClause", tokens -> tokens.readList(QueryConverter::parseGroupKey), "group", "by")
                         .orElse(List.of()),
-                node.readClause("havingClause", TermParser::parse, "having").orElse(null));
+                node.readClause("havingClause", TermParser::parse, "having").orElse(null),
+                node.readClause("windowClause", WindowParser::parseDefinitions, "window")
+                        .orElse(Map.of()));
     }
 
     /** Returns a query of the named {@code columns} of {@code relation}, or of all if there are none. */
@@ -137,7 +141,7 @@ final class QueryConverter {
                         .map(column -> new SelectItem(new Term.ColumnName(null, column, 0), null))
                         .toList();
         return new QuerySyntax.Select(
-                false, List.of(), items, new FromItem.Named(relation, null), null, List.of(), null);
+                false, List.of(), items, new FromItem.Named(relation, null), null, List.of(), null, Map.of());
     }
 
     static @Nullable Term convertWhere(GrammarNode parent) {

@@ -98,6 +98,19 @@ final class ColumnPruner {
                         plan,
                         union(required, List.of(unnest.array()), List.of()),
                         input -> new Plan.Unnest(input.plan(), input.remap(unnest.array())));
+            case Plan.WindowCalls window -> {
+                BitSet used = union(required, List.of(), window.order());
+                window.partitionColumns().forEach(used::set);
+                window.calls().stream().flatMapToInt(WindowCall::streamColumns).forEach(used::set);
+                yield pruneAppendingNode(
+                        plan,
+                        used,
+                        input -> new Plan.WindowCalls(
+                                input.plan(),
+                                Plans.mapAll(window.partitionColumns(), input::getNewIndex),
+                                input.remapKeys(window.order()),
+                                Plans.mapAll(window.calls(), call -> call.remapColumns(input::getNewIndex))));
+            }
             case Plan.Window window -> {
                 BitSet used = union(required, List.of(), window.order());
                 window.partitionColumns().forEach(used::set);

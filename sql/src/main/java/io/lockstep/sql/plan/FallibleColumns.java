@@ -21,6 +21,7 @@ final class FallibleColumns {
                     Plan.Values _,
                     Plan.Limit _,
                     Plan.Window _,
+                    Plan.WindowCalls _,
                     Plan.Recursion _,
                     Plan.Materialize _,
                     Plan.TagLargeGroups _ -> new BitSet();

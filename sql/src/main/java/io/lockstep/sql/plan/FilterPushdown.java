@@ -29,11 +29,8 @@ public final class FilterPushdown {
             case Plan.Aggregate aggregate
             when !aggregate.groupKeys().isEmpty() -> pushThrough(plan, aggregate.groupKeys(), conjuncts);
             case Plan.Unnest unnest -> pushThrough(plan, Plans.getColumnReferences(unnest.input()), conjuncts);
-            case Plan.Window window ->
-                pushSome(
-                        conjuncts,
-                        conjunct -> selectsWholePartitions(conjunct, window),
-                        pushed -> Plans.mapInputs(plan, input -> push(input, pushed)));
+            case Plan.Window window -> pushIntoPartitions(plan, window.partitionColumns(), conjuncts);
+            case Plan.WindowCalls window -> pushIntoPartitions(plan, window.partitionColumns(), conjuncts);
             case Plan.Join join -> {
                 Plan reordered = CrossProductEliminator.reorder(join, conjuncts);
                 yield reordered == null ? JoinPushdown.push(join, conjuncts) : push(reordered, conjuncts);
@@ -65,11 +62,15 @@ public final class FilterPushdown {
                                         pushed, conjunct -> Expressions.substituteColumns(conjunct, definitions)))));
     }
 
-    private static boolean selectsWholePartitions(Expression conjunct, Plan.Window window) {
-        return !Expressions.canFail(conjunct)
-                && Expressions.getReferencedColumns(conjunct).stream()
-                        .allMatch(column -> window.partitionColumns().contains(column)
-                                && window.types().get(column).hasUniqueRepresentation());
+    /** Pushes the conjuncts that select whole partitions of {@code window}. */
+    private static Plan pushIntoPartitions(Plan window, List<Integer> partitionColumns, List<Expression> conjuncts) {
+        return pushSome(
+                conjuncts,
+                conjunct -> !Expressions.canFail(conjunct)
+                        && Expressions.getReferencedColumns(conjunct).stream()
+                                .allMatch(column -> partitionColumns.contains(column)
+                                        && window.types().get(column).hasUniqueRepresentation()),
+                pushed -> Plans.mapInputs(window, input -> push(input, pushed)));
     }
 
     private static boolean canSubstitute(Expression conjunct, List<Expression> definitions) {

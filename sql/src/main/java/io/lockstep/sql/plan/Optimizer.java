@@ -30,6 +30,19 @@ public final class Optimizer {
         return optimize(ImpliedConjuncts.addTo(plan));
     }
 
+    /** Removes the unused columns from {@code plan} and its subqueries, and keeps its form for a later optimization. */
+    public static Plan pruneColumns(Plan plan) {
+        return Plans.rewrite(
+                ColumnPruner.prune(plan),
+                node -> Plans.mapExpressions(
+                        node,
+                        root -> Expressions.rewrite(
+                                root,
+                                expression -> expression instanceof Expression.Subquery subquery
+                                        ? subquery.withPlan(ColumnPruner.prune(subquery.plan()))
+                                        : expression)));
+    }
+
     /** Optimizes the plan of each subquery in {@code expression}. */
     public static Expression optimizeSubqueries(Expression expression) {
         return Expressions.rewrite(

@@ -201,7 +201,16 @@ public sealed interface Plan extends EncodedAs<StoredPlan> {
         }
     }
 
-    /** The supported window functions. */
+    /** Appends the result of each of {@code calls} over the row's partition. Materialized views contain none. */
+    record WindowCalls(Plan input, List<Integer> partitionColumns, List<SortKey> order, List<WindowCall> calls)
+            implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return concat(input.types(), Lists.transform(calls, WindowCall::type));
+        }
+    }
+
+    /** The window functions that need no later rows, and that a view can maintain. */
     enum RankFunction {
         ROW_NUMBER,
         RANK,

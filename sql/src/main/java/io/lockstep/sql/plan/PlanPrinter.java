@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,8 @@ public final class PlanPrinter {
             case Plan.Limit limit ->
                 "Limit: " + (limit.count() == null ? "ALL" : printer.print(limit.count()))
                         + (limit.offset() == null ? "" : " OFFSET " + printer.print(limit.offset()));
+            case Plan.WindowCalls window ->
+                "Window: " + window.calls().stream().map(WindowCall::getSqlName).collect(Collectors.joining(", "));
             case Plan.Window _ -> "Window: " + getOutputNames(plan).getLast();
         };
     }
@@ -102,6 +105,8 @@ public final class PlanPrinter {
                         aggregate.groupKeys().stream().map(printer::print),
                         aggregate.aggregates().stream().map(call -> describeAggregate(call, printer)));
             case Plan.Unnest _ -> Stream.concat(inputNames.stream(), Stream.of("element", "ordinality"));
+            case Plan.WindowCalls window ->
+                Stream.concat(inputNames.stream(), window.calls().stream().map(call -> call.getSqlName() + "()"));
             case Plan.Window window ->
                 Stream.concat(
                         inputNames.stream(), Stream.of(window.function().name().toLowerCase(Locale.ROOT) + "()"));

@@ -82,15 +82,31 @@ public final class Plans {
             case Plan.TableScan scan ->
                 new Plan.TableScan(catalog.getTable(scan.table().id()), scan.columns());
             case Plan.ViewScan scan -> {
-                Plan query = expandScans(catalog.getView(scan.viewId()).plan(), catalog);
-                yield new Plan.Project(
-                        Plan.Materialize.createUnshared(query),
-                        scan.columns().stream()
-                                .map(getColumnReferences(query)::get)
-                                .toList());
+                View view = catalog.getView(scan.viewId());
+                Plan query = view.isPlain() ? Optimizer.optimizeView(view.plan()) : view.plan();
+                yield replaceScan(scan, Plan.Materialize.createUnshared(expandScans(query, catalog)));
             }
             default -> mapInputs(plan, input -> expandScans(input, catalog));
         };
+    }
+
+    /** Returns a plan that computes the rows of {@code scan} from {@code query}, which is that of its view. */
+    public static Plan replaceScan(Plan.ViewScan scan, Plan query) {
+        return new Plan.Project(
+                query,
+                scan.columns().stream().map(getColumnReferences(query)::get).toList());
+    }
+
+    /** Applies {@code rule} to every node, inputs first, including the plans of subqueries. */
+    public static Plan rewrite(Plan plan, UnaryOperator<Plan> rule) {
+        return rule.apply(mapNode(
+                plan,
+                input -> rewrite(input, rule),
+                root -> Expressions.rewrite(
+                        root,
+                        node -> node instanceof Expression.Subquery subquery
+                                ? subquery.withPlan(rewrite(subquery.plan(), rule))
+                                : node)));
     }
 
     public static List<Plan> getInputs(Plan plan) {
@@ -217,6 +233,8 @@ public final class Plans {
                         node.countedTag(),
                         node.largeTag(),
                         node.addsSummary());
+            case Plan.WindowCalls node ->
+                new Plan.WindowCalls(inputs.apply(node.input()), node.partitionColumns(), node.order(), node.calls());
             case Plan.Distinct node -> new Plan.Distinct(inputs.apply(node.input()));
             case Plan.UnionAll node -> new Plan.UnionAll(mapAll(node.inputs(), inputs));
             case Plan.Sort node -> new Plan.Sort(inputs.apply(node.input()), node.keys());

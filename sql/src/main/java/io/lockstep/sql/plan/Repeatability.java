@@ -24,7 +24,7 @@ public final class Repeatability {
     private static boolean isRepeatableNode(Plan node) {
         return switch (node) {
             // The system relations of the cluster's state are not part of a snapshot.
-            case Plan.SystemScan _, Plan.Limit _ -> false;
+            case Plan.SystemScan _, Plan.Limit _, Plan.WindowCalls _ -> false;
             case Plan.Window window -> window.function() != Plan.RankFunction.ROW_NUMBER;
             case Plan.Distinct _ -> node.types().stream().allMatch(Repeatability::hasOneSpelling);
             case Plan.Aggregate aggregate ->

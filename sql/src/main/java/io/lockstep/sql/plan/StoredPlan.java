@@ -58,6 +58,9 @@ public sealed interface StoredPlan {
             Plan input, List<Integer> groupColumns, long minRowCount, int countedTag, int largeTag, boolean addsSummary)
             implements StoredPlan {}
 
+    record WindowCalls(Plan input, List<Integer> partitionColumns, List<SortKey> order, List<WindowCall> calls)
+            implements StoredPlan {}
+
     static StoredPlan fromPlan(Plan plan) {
         return switch (plan) {
             case Plan.TableScan node -> new TableScan(node.table(), node.columns());
@@ -79,6 +82,8 @@ public sealed interface StoredPlan {
                         node.countedTag(),
                         node.largeTag(),
                         node.addsSummary());
+            case Plan.WindowCalls node ->
+                new WindowCalls(node.input(), node.partitionColumns(), node.order(), node.calls());
             case Plan.Distinct node -> new Distinct(node.input());
             case Plan.UnionAll node -> new UnionAll(node.inputs());
             case Plan.Sort node -> new Sort(node.input(), node.keys());
@@ -110,6 +115,8 @@ public sealed interface StoredPlan {
                         node.countedTag(),
                         node.largeTag(),
                         node.addsSummary());
+            case WindowCalls node ->
+                new Plan.WindowCalls(node.input(), node.partitionColumns(), node.order(), node.calls());
             case Distinct node -> new Plan.Distinct(node.input());
             case UnionAll node -> new Plan.UnionAll(node.inputs());
             case Sort node -> new Plan.Sort(node.input(), node.keys());

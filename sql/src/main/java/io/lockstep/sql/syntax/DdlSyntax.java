@@ -19,6 +19,7 @@ public sealed interface DdlSyntax {
             boolean orReplace,
             List<String> columnNames,
             boolean isFlat,
+            boolean isPlain,
             QuerySyntax query,
             String sql)
             implements DdlSyntax {}

@@ -2,6 +2,7 @@ package io.lockstep.sql.syntax;
 
 import io.lockstep.sql.plan.LockingQuery.WaitPolicy;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A query expression. */
@@ -14,7 +15,8 @@ public sealed interface QuerySyntax {
             @Nullable FromItem from,
             @Nullable Term where,
             List<Term> groupBy,
-            @Nullable Term having)
+            @Nullable Term having,
+            Map<String, WindowSyntax> windows)
             implements QuerySyntax {}
 
     record ValuesList(List<List<Term>> rows) implements QuerySyntax {}

@@ -72,7 +72,8 @@ public sealed interface Term {
         }
     }
 
-    record WindowCall(Call call, List<Term> partitionBy, List<SortItem> order) implements Term {}
+    /** {@code isReference} is true for {@code OVER name}, which unlike {@code OVER (name)} may name a window with a frame. */
+    record WindowCall(Call call, WindowSyntax window, boolean isReference) implements Term {}
 
     record ArrayValue(List<Term> elements) implements Term {}
 

@@ -151,6 +151,46 @@ final class RelationDescriber {
     }
 
     private void describeView(View view) {
+        if (view.isPlain()) {
+            describePlainView(view);
+        } else {
+            describeMaterializedView(view);
+        }
+        // PostgreSQL records the inputs of a view as dependencies of its rule.
+        rows.addRow("pg_rewrite").set("oid", view.id()).set("ev_class", view.id());
+        rows.addDependency("pg_rewrite", view.id(), "pg_class", view.id()).set("deptype", "i");
+        view.listInputIds().forEach(id -> rows.addDependency("pg_rewrite", view.id(), "pg_class", id));
+        for (int i = 0; i < view.columns().size(); i++) {
+            addAttribute(
+                    view, i, view.columns().get(i).name(), view.columns().get(i).type());
+        }
+    }
+
+    private void describePlainView(View view) {
+        addClass(view, "v").set("relnatts", view.columns().size());
+        rows.addRow("pg_views")
+                .setName("schemaname", "viewname", view.name())
+                .set("viewowner", owner)
+                .setLazily("definition", () -> ViewText.formatQuery(definitions.namespace(), view));
+        rows.addRow("information_schema.tables")
+                .setName("table_schema", "table_name", view.name())
+                .set("table_type", "VIEW")
+                .set("is_insertable_into", "NO");
+        rows.addRow("information_schema.views")
+                .setName("table_schema", "table_name", view.name())
+                .setLazily("view_definition", () -> ViewText.formatQuery(definitions.namespace(), view));
+        for (int i = 0; i < view.columns().size(); i++) {
+            describeType(
+                    rows.addRow("information_schema.columns")
+                            .setName("table_schema", "table_name", view.name())
+                            .set("column_name", view.columns().get(i).name())
+                            .set("ordinal_position", i + 1)
+                            .set("is_nullable", "YES"),
+                    view.columns().get(i).type());
+        }
+    }
+
+    private void describeMaterializedView(View view) {
         addClass(view, "m")
                 .set("relam", DatabaseDescriber.HEAP_METHOD_OID)
                 .set("relnatts", view.columns().size())
@@ -160,14 +200,6 @@ final class RelationDescriber {
                 .set("matviewowner", owner)
                 .set("hasindexes", indexedIds.contains(view.id()))
                 .setLazily("definition", () -> ViewText.formatQuery(definitions.namespace(), view));
-        // PostgreSQL records the inputs of a view as dependencies of its rule.
-        rows.addRow("pg_rewrite").set("oid", view.id()).set("ev_class", view.id());
-        rows.addDependency("pg_rewrite", view.id(), "pg_class", view.id()).set("deptype", "i");
-        view.listInputIds().forEach(id -> rows.addDependency("pg_rewrite", view.id(), "pg_class", id));
-        for (int i = 0; i < view.columns().size(); i++) {
-            addAttribute(
-                    view, i, view.columns().get(i).name(), view.columns().get(i).type());
-        }
     }
 
     private void describeIndex(Index index) {

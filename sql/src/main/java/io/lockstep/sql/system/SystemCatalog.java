@@ -31,7 +31,7 @@ public final class SystemCatalog {
 
     /** These hold definitions as text, whose names depend on the search path. */
     private static final ImmutableSet<String> RELATIONS_WITH_SQL = Identifiers.splitWords(
-            "pg_catalog.pg_attrdef pg_catalog.pg_constraint pg_catalog.pg_index pg_catalog.pg_indexes pg_catalog.pg_matviews information_schema.columns");
+            "pg_catalog.pg_attrdef pg_catalog.pg_constraint pg_catalog.pg_index pg_catalog.pg_indexes pg_catalog.pg_matviews pg_catalog.pg_views information_schema.views information_schema.columns");
 
     private final Catalog catalog;
 

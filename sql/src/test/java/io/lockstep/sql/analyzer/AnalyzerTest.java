@@ -37,9 +37,9 @@ final class AnalyzerTest {
             SELECT DISTINCT ON (id) generate_series(1, 2) FROM p ORDER BY id | DISTINCT ON
             SELECT * INTO n FROM p | INTO
             SELECT * FROM p TABLESAMPLE system (1) | TABLESAMPLE
-            SELECT * FROM p, LATERAL (SELECT 1 FROM generate_series(1, 3) g WHERE g < p.id) s | LATERAL
-            SELECT * FROM p WINDOW w AS (ORDER BY id) | WINDOW
-            SELECT sum(id) OVER () FROM p | window function sum
+            CREATE MATERIALIZED VIEW l AS SELECT id FROM p, LATERAL (SELECT 1 FROM generate_series(1, 3) g WHERE g < p.id) s | LATERAL
+            SELECT sum(DISTINCT id) OVER () FROM p | DISTINCT
+            SELECT json_agg(id) OVER () FROM p | window function json_agg
             SELECT id FROM p GROUP BY ROLLUP (id) | ROLLUP
             SELECT id FROM p ORDER BY id FETCH FIRST 1 ROW WITH TIES | WITH TIES
             SELECT id FROM p EXCEPT ALL SELECT 1 | EXCEPT ALL

@@ -52,6 +52,8 @@ final class SqlCompatibilityIT {
         "enums, simple",
         "enums, extended",
         "schemas, simple",
+        "plain-views, simple",
+        "plain-views, extended",
         "recursion-and-json, simple",
         "edge-cases, simple"
     })

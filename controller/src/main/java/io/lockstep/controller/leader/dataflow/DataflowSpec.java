@@ -5,6 +5,7 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.layout.IndexLayout;
+import io.lockstep.protocol.layout.ViewQueryValidator;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -25,9 +26,9 @@ public record DataflowSpec(
         int relationId, String relationName, int indexId, Plan plan, List<SortKey> keys, boolean flat) {
     private static final List<SortKey> IMPLICIT_KEYS = List.of(SortKey.ascending(0));
 
-    /** Returns the declared indexes of a table or valid view, or the implicit index of a view without any. */
+    /** Returns the declared indexes of a table or valid materialized view, or the implicit index of a view without any. */
     static List<Integer> listRequiredIndexIds(Catalog catalog, int relationId) {
-        if (catalog.findRelation(relationId) instanceof View view && view.bindingError() != null) {
+        if (catalog.findRelation(relationId) instanceof View view && (view.isPlain() || view.bindingError() != null)) {
             return List.of();
         }
         List<Integer> declaredIds = Lists.transform(catalog.getIndexes(relationId), Index::id);
@@ -88,6 +89,8 @@ public record DataflowSpec(
     /** Turns a planner defect into a failed statement; once committed, the dataflow would stop all its nodes. */
     void checkPlannable(int viewPartitions) {
         try {
+            // The gateway cannot rule out that a plain view below it is replaced concurrently.
+            ViewQueryValidator.validate(plan);
             var _ = chooseLayout(viewPartitions, /* fanOutBudgetRows= */ 0);
         } catch (RuntimeException e) {
             throw e instanceof SqlException refusal
