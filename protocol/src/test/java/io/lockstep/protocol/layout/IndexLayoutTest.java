@@ -1,5 +1,6 @@
 package io.lockstep.protocol.layout;
 
+import com.google.common.base.Strings;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -92,6 +93,23 @@ class IndexLayoutTest {
     void computedJoinKeyIsStoredInTheSpine() {
         assertThat(describeLayout("SELECT o.id, p.name FROM orders o JOIN products p ON p.id = o.product_id + 1", 0, 1))
                 .contains("Lookup columns (from products; replicated): name");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            o.quantity, p.name    |                                | ''
+            o.quantity, p.name    | WHERE p.price > o.quantity     | ''
+            o.quantity, p.name    | WHERE p.price > 0              | ''
+            o.quantity, sum(p.price) | GROUP BY 1                  | ''
+            p.name, o.quantity    |                                | products
+            sum(p.price), o.quantity | GROUP BY 2                  | products
+            DISTINCT o.quantity, p.name |                          | products
+            """)
+    void namesTheTablesWhoseFanOutRemains(String columns, String clauses, String expected) {
+        String query = "SELECT " + columns + " FROM orders o JOIN products p ON p.id = o.product_id " + Strings.nullToEmpty(clauses);
+        Plan plan = ((Command.Query) analyze(query).command()).plan();
+
+        assertThat(String.join(",", FanOuts.listTables(plan, List.of(SortKey.ascending(0))))).isEqualTo(expected);
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.lockstep.sql.analyzer;
 
+import java.util.concurrent.locks.Lock;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Grant;

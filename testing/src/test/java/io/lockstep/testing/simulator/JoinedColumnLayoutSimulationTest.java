@@ -115,6 +115,7 @@ class JoinedColumnLayoutSimulationTest {
                     "id"));
 
     private Simulation simulation;
+    private SimulatedCluster cluster;
     private ScriptedSession session;
 
     @Test
@@ -176,6 +177,24 @@ class JoinedColumnLayoutSimulationTest {
                 .isBetween(1L, 100L);
     }
 
+    @Test
+    void cursorKeepsItsRowsWhileTheirKeyBecomesSmall() {
+        startCluster(1, 2, ClusterSettings.AUTOMATIC, TuningConfig.DEFAULT);
+        session.execute("INSERT INTO products VALUES (1, 1, 5, 'x'), (2, 1, 3, 'y')");
+        session.execute("INSERT INTO orders SELECT i, 1, 1 + i % 2, 1, repeat('n', 500) FROM generate_series(1, 3000) i");
+        String query = "SELECT o.seller, p.price, o.note, o.id" + ORDERS;
+        createView("sorted", new View(GROUPED, query, "a", "b", "id"));
+        String expected = session.execute("SELECT p.price, o.id, o.note" + ORDERS + " ORDER BY 1, 2");
+        session.execute("BEGIN READ ONLY", "DECLARE page CURSOR FOR SELECT b, id, c FROM sorted WHERE a = 1 ORDER BY b, id");
+        String firstRows = session.execute("FETCH 10 FROM page");
+
+        var writer = new ScriptedSession(cluster, 1);
+        writer.execute("DELETE FROM orders WHERE id > 100", "UPDATE products SET price = 9 WHERE product_id = 2");
+
+        assertThat(writer.execute("SELECT b, id FROM sorted WHERE a = 1 ORDER BY b, id LIMIT 1")).isEqualTo("5,2");
+        assertThat(firstRows + ";" + session.execute("FETCH ALL FROM page")).isEqualTo(expected);
+    }
+
     private void comparePages(long seed) {
         startCluster(
                 seed,
@@ -216,7 +235,7 @@ class JoinedColumnLayoutSimulationTest {
 
     private void startCluster(long seed, int partitionCount, int budgetRows, TuningConfig tuning) {
         simulation = new Simulation(seed);
-        var cluster = new SimulatedCluster(
+        cluster = new SimulatedCluster(
                 simulation,
                 3,
                 new ClusterSettings(3, 3, partitionCount, 0, partitionCount, 2, 300)
