@@ -1,5 +1,6 @@
 package io.lockstep.view.table;
 
+import java.util.Arrays;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -16,6 +17,9 @@ final class ChangeQueue {
 
     /** How many changes are located and fetched together, so that their cache misses overlap. */
     static final int BATCH_SIZE = 32;
+
+    /** Wider rows fill a chunk with a few insertions, so a run saves little. */
+    private static final int MAX_SEPARATED_BYTES = 16 << 10;
 
     private final ByteWriter changes = new ByteWriter(0);
     private final EntryCursor entry = new EntryCursor();
@@ -60,6 +64,47 @@ final class ChangeQueue {
         }
         batchOffsets[count] = nextOffset;
         return count;
+    }
+
+    /**
+     * If the batch only moves rows of a multiset to other keys within one cut, puts its insertions before its removals. A changed
+     * sort key then gives two ascending runs, instead of alternating between two chunks.
+     */
+    void separateMovedRows(int count) {
+        if (count < BATCH_SIZE || !hasOnlyMoves()) {
+            return;
+        }
+        int[] newOffsets = new int[BATCH_SIZE];
+        byte[] bytes = Arrays.copyOfRange(changes.array(), batchOffsets[0], batchOffsets[count]);
+        int firstInsertion = isRemoval(0) ? 1 : 0;
+        int keyStart = select(0).keyStart;
+        int rowEnd = entry.rowEnd;
+        boolean isDescending =
+                Arrays.compareUnsigned(entry.bytes, keyStart, rowEnd, entry.bytes, select(2).keyStart, entry.rowEnd) > 0;
+        for (int position = 0, offset = batchOffsets[0]; position < count; position++) {
+            int pair = isDescending ? count / 2 - 1 - position % (count / 2) : position % (count / 2);
+            int index = 2 * pair + (position < count / 2 ? firstInsertion : 1 - firstInsertion);
+            int length = batchOffsets[index + 1] - batchOffsets[index];
+            System.arraycopy(bytes, batchOffsets[index] - batchOffsets[0], changes.array(), offset, length);
+            newOffsets[position] = offset;
+            offset += length;
+        }
+        System.arraycopy(newOffsets, 0, batchOffsets, 0, count);
+    }
+
+    /** Judges by the first pair whether the keys differ. An update that keeps its key is faster as an adjacent pair. */
+    private boolean hasOnlyMoves() {
+        for (int i = 1; i < BATCH_SIZE; i++) {
+            if (isRemoval(i) == isRemoval(i - 1)) {
+                return false;
+            }
+        }
+        int removal = isRemoval(0) ? 0 : 1;
+        int keyStart = select(removal).keyStart;
+        int keyEnd = entry.rowStart;
+        return !Keys.areEqual(entry.bytes, keyStart, keyEnd, entry.bytes, select(removal + 1).keyStart, entry.rowStart)
+                && select(0).readFirstCut() == select(BATCH_SIZE - 1).readFirstCut()
+                && batchOffsets[BATCH_SIZE] - batchOffsets[0] <= MAX_SEPARATED_BYTES;
     }
 
     /** Returns a cursor at a change of the batch, which is valid until the next call. Its first cut is the cut of the change. */

@@ -167,6 +167,7 @@ public final class SortedTable extends EntryTable {
 
     @Override
     void locateBatch(int count) {
+        changes.separateMovedRows(count);
         for (int i = 0; i < count; i++) {
             EntryCursor change = changes.select(i);
             batchKeys[i].set(change.bytes, change.keyStart, change.rowEnd);
