@@ -1,10 +1,10 @@
 package io.lockstep.protocol.layout;
 
-import com.google.common.base.Strings;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.analyzer.Analyzer;
@@ -106,10 +106,12 @@ class IndexLayoutTest {
             DISTINCT o.quantity, p.name |                          | products
             """)
     void namesTheTablesWhoseFanOutRemains(String columns, String clauses, String expected) {
-        String query = "SELECT " + columns + " FROM orders o JOIN products p ON p.id = o.product_id " + Strings.nullToEmpty(clauses);
+        String query = "SELECT " + columns + " FROM orders o JOIN products p ON p.id = o.product_id "
+                + Strings.nullToEmpty(clauses);
         Plan plan = ((Command.Query) analyze(query).command()).plan();
 
-        assertThat(String.join(",", FanOuts.listTables(plan, List.of(SortKey.ascending(0))))).isEqualTo(expected);
+        assertThat(String.join(",", FanOuts.listTables(plan, List.of(SortKey.ascending(0)))))
+                .isEqualTo(expected);
     }
 
     @ParameterizedTest

@@ -1,6 +1,5 @@
 package io.lockstep.sql.analyzer;
 
-import java.util.concurrent.locks.Lock;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Grant;

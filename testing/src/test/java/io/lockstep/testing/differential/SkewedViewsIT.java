@@ -1,16 +1,18 @@
 package io.lockstep.testing.differential;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.sql.Connection;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.ImmutableList;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
 import io.lockstep.testing.process.TestCluster;
 import io.lockstep.testing.process.TestPostgres;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 /**
  * Compares random views that sort, filter and aggregate by joined columns with PostgreSQL. The tables are skewed, and grow and
  * shrink across the default thresholds between the layouts. {@code -Dskewed.seeds=N} sets the number of seeds.
@@ -20,21 +22,29 @@ class SkewedViewsIT {
     private static final int VIEW_COUNT = 12;
 
     /** The rows of the orders after each step. The most popular product has 40% of them, and the largest key a third. */
-    private static final ImmutableList<Integer> ORDER_COUNTS = ImmutableList.of(900, 3000, 12000, 11000, 4000, 1200, 7000);
+    private static final ImmutableList<Integer> ORDER_COUNTS =
+            ImmutableList.of(900, 3000, 12000, 11000, 4000, 1200, 7000);
 
     private static final ImmutableList<String> JOINED_VALUES = ImmutableList.of(
-            "p.price", "p.price * o.quantity", "p.price - o.paid", "p.label", "p.price + s.fee", "coalesce(p.price, -1) + c.discount");
+            "p.price",
+            "p.price * o.quantity",
+            "p.price - o.paid",
+            "p.label",
+            "p.price + s.fee",
+            "coalesce(p.price, -1) + c.discount");
     private static final ImmutableList<String> FILTERS = ImmutableList.of(
             "true", "true", "o.paid > p.price * o.quantity", "p.price > 2", "p.price + c.discount <> o.quantity");
     private static final ImmutableList<String> AGGREGATES = ImmutableList.of(
-            "count(%s)", "count(DISTINCT %s)", "min(%s)", "max(%s) FILTER (WHERE o.quantity > 1)", "array_agg(%s ORDER BY o.id)");
+            "count(%s)",
+            "count(DISTINCT %s)", "min(%s)", "max(%s) FILTER (WHERE o.quantity > 1)", "array_agg(%s ORDER BY o.id)");
 
     /** The columns are (a, b, c, d), of which {@code keys} identify a row. */
     private record RandomView(String name, String keys) {}
 
     @Test
     void viewsEqualPostgres() throws Exception {
-        try (TestCluster cluster = TestCluster.start("--shards", "6", "--projector-partitions", "2", "--view-partitions", "2");
+        try (TestCluster cluster =
+                        TestCluster.start("--shards", "6", "--projector-partitions", "2", "--view-partitions", "2");
                 TestPostgres postgres = TestPostgres.start()) {
             for (int seed = 1; seed <= SEED_COUNT; seed++) {
                 try (DatabasePair databases = new DatabasePair(cluster, postgres, 0);
@@ -45,11 +55,13 @@ class SkewedViewsIT {
         }
     }
 
-    private static void compareViews(DatabasePair databases, Connection connection, Choices choices) throws SQLException {
+    private static void compareViews(DatabasePair databases, Connection connection, Choices choices)
+            throws SQLException {
         databases.execute("CREATE TABLE s (id int PRIMARY KEY, fee int)");
         databases.execute("CREATE TABLE c (id int PRIMARY KEY, discount int)");
         databases.execute("CREATE TABLE p (id int PRIMARY KEY, seller int, price numeric(6,2), label text)");
-        databases.execute("CREATE TABLE o (id int PRIMARY KEY, customer int, product int, quantity int, paid numeric(6,2))");
+        databases.execute(
+                "CREATE TABLE o (id int PRIMARY KEY, customer int, product int, quantity int, paid numeric(6,2))");
         databases.execute("INSERT INTO s SELECT n, n FROM generate_series(0, 2) n");
         databases.execute("INSERT INTO c SELECT n, n % 3 FROM generate_series(0, 99) n");
         List<RandomView> views = new ArrayList<>();
@@ -72,7 +84,8 @@ class SkewedViewsIT {
         }
         for (RandomView view : views) {
             plans.append(DatabasePair.queryRows(connection, "EXPLAIN SELECT * FROM " + view.name));
-            assertThat(DatabasePair.queryRows(connection, "SELECT lockstep.verify('" + view.name + "') ->> 'mismatch_count'"))
+            assertThat(DatabasePair.queryRows(
+                            connection, "SELECT lockstep.verify('" + view.name + "') ->> 'mismatch_count'"))
                     .as("%s", view)
                     .containsExactly("(0)");
         }
@@ -90,22 +103,30 @@ class SkewedViewsIT {
                 + ((value + filter).contains("c.") ? " JOIN c ON c.id = o.customer" : "")
                 + " WHERE " + filter;
         String query = isAggregate
-                ? "SELECT o.customer, sum(p.price * o.quantity), " + choices.drawElement(AGGREGATES).formatted(value) + ", o.quantity"
-                        + source + " GROUP BY 1, 4" + choices.drawElement(List.of("", " HAVING avg(p.price) > 2"))
+                ? "SELECT o.customer, sum(p.price * o.quantity), "
+                        + choices.drawElement(AGGREGATES).formatted(value) + ", o.quantity" + source + " GROUP BY 1, 4"
+                        + choices.drawElement(List.of("", " HAVING avg(p.price) > 2"))
                 : "SELECT o.customer, " + value + ", p.label, o.id" + source;
         String keys = isAggregate || choices.drawBoolean(0.3) ? "a, d DESC" : "a, b" + choices.drawSortOrder() + ", d";
+        String option = choices.drawBoolean(0.2) ? " WITH (join_strategy = 'flat')" : "";
         databases.execute("CREATE MATERIALIZED VIEW " + name + "_base (a, b, c, d) AS " + query);
-        databases.execute("CREATE MATERIALIZED VIEW " + name + " AS SELECT * FROM " + name + "_base");
+        databases.execute("CREATE MATERIALIZED VIEW " + name + option + " AS SELECT * FROM " + name + "_base");
         databases.executeOnLockstep("CREATE INDEX ON " + name + " (" + keys + ")");
         return new RandomView(name, keys);
     }
 
-    private static void resizeOrders(DatabasePair databases, Choices choices, int count, int targetCount) throws SQLException {
+    private static void resizeOrders(DatabasePair databases, Choices choices, int count, int targetCount)
+            throws SQLException {
         databases.execute("DELETE FROM o WHERE id >= " + targetCount);
         for (int first = count; first < targetCount; first += 1000) {
             databases.execute(IntStream.range(first, Math.min(targetCount, first + 1000))
                     .mapToObj(id -> "(%d, %d, %d, %d, %d)"
-                            .formatted(id, drawSkewed(choices, 0.33, 99), drawSkewed(choices, 0.4, 30), choices.drawInt(1, 3), drawSkewed(choices, 0.5, 12)))
+                            .formatted(
+                                    id,
+                                    drawSkewed(choices, 0.33, 99),
+                                    drawSkewed(choices, 0.4, 30),
+                                    choices.drawInt(1, 3),
+                                    drawSkewed(choices, 0.5, 12)))
                     .collect(Collectors.joining(", ", "INSERT INTO o VALUES ", "")));
         }
         databases.execute("UPDATE o SET product = 1, quantity = 1 WHERE id % 50 = " + choices.drawInt(0, 49));

@@ -181,17 +181,20 @@ class JoinedColumnLayoutSimulationTest {
     void cursorKeepsItsRowsWhileTheirKeyBecomesSmall() {
         startCluster(1, 2, ClusterSettings.AUTOMATIC, TuningConfig.DEFAULT);
         session.execute("INSERT INTO products VALUES (1, 1, 5, 'x'), (2, 1, 3, 'y')");
-        session.execute("INSERT INTO orders SELECT i, 1, 1 + i % 2, 1, repeat('n', 500) FROM generate_series(1, 3000) i");
+        session.execute(
+                "INSERT INTO orders SELECT i, 1, 1 + i % 2, 1, repeat('n', 500) FROM generate_series(1, 3000) i");
         String query = "SELECT o.seller, p.price, o.note, o.id" + ORDERS;
         createView("sorted", new View(GROUPED, query, "a", "b", "id"));
         String expected = session.execute("SELECT p.price, o.id, o.note" + ORDERS + " ORDER BY 1, 2");
-        session.execute("BEGIN READ ONLY", "DECLARE page CURSOR FOR SELECT b, id, c FROM sorted WHERE a = 1 ORDER BY b, id");
+        session.execute(
+                "BEGIN READ ONLY", "DECLARE page CURSOR FOR SELECT b, id, c FROM sorted WHERE a = 1 ORDER BY b, id");
         String firstRows = session.execute("FETCH 10 FROM page");
 
         var writer = new ScriptedSession(cluster, 1);
         writer.execute("DELETE FROM orders WHERE id > 100", "UPDATE products SET price = 9 WHERE product_id = 2");
 
-        assertThat(writer.execute("SELECT b, id FROM sorted WHERE a = 1 ORDER BY b, id LIMIT 1")).isEqualTo("5,2");
+        assertThat(writer.execute("SELECT b, id FROM sorted WHERE a = 1 ORDER BY b, id LIMIT 1"))
+                .isEqualTo("5,2");
         assertThat(firstRows + ";" + session.execute("FETCH ALL FROM page")).isEqualTo(expected);
     }
 

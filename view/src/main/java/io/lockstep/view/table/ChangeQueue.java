@@ -1,9 +1,9 @@
 package io.lockstep.view.table;
 
-import java.util.Arrays;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.runtime.codec.ByteWriter;
+import java.util.Arrays;
 
 /**
  * The changes that a table has received but not applied, in the order of their cuts. A pass takes them a batch at a time,
@@ -80,7 +80,8 @@ final class ChangeQueue {
         int keyStart = select(0).keyStart;
         int rowEnd = entry.rowEnd;
         boolean isDescending =
-                Arrays.compareUnsigned(entry.bytes, keyStart, rowEnd, entry.bytes, select(2).keyStart, entry.rowEnd) > 0;
+                Arrays.compareUnsigned(entry.bytes, keyStart, rowEnd, entry.bytes, select(2).keyStart, entry.rowEnd)
+                        > 0;
         for (int position = 0, offset = batchOffsets[0]; position < count; position++) {
             int pair = isDescending ? count / 2 - 1 - position % (count / 2) : position % (count / 2);
             int index = 2 * pair + (position < count / 2 ? firstInsertion : 1 - firstInsertion);
