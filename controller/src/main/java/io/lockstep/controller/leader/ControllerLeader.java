@@ -274,6 +274,7 @@ public final class ControllerLeader {
     }
 
     private void runMaintenance() {
+        groups.sampleLinkDelays(MAINTENANCE_INTERVAL_NANOS);
         groups.updatePlacement();
         nodes.removeEndedSidecars();
         contactSilentNodes();

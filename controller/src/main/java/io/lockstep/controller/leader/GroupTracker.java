@@ -1,5 +1,6 @@
 package io.lockstep.controller.leader;
 
+import io.lockstep.controller.placement.ControllerPlanner;
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.controller.leader.state.MetadataEditor;
 import io.lockstep.controller.leader.state.NodeTracker;
@@ -29,15 +30,17 @@ final class GroupTracker {
     private final NodeTracker nodes;
     private final UncommittedState uncommitted;
     private final RebalancingGate rebalancing;
+    private final LinkDelayAverages linkDelays;
     private @Nullable PlanInputs plannedInputs;
 
-    private record PlanInputs(ClusterMetadata metadata, boolean mayRebalance) {}
+    private record PlanInputs(ClusterMetadata metadata, boolean mayRebalance, Map<Integer, Long> linkDelays) {}
 
     GroupTracker(UncommittedState uncommitted, NodeTracker nodes, RebalancingGate rebalancing) {
         this.uncommitted = uncommitted;
         this.metadata = uncommitted.metadata();
         this.rebalancing = rebalancing;
         this.nodes = nodes;
+        this.linkDelays = new LinkDelayAverages(nodes);
     }
 
     void recordLeadership(int nodeId, FeedMessage.Leadership leadership) {
@@ -53,14 +56,22 @@ final class GroupTracker {
                 leadership.reachedTargetVersion() == group.targetVersion() ? group.withMoveCompleted() : group);
     }
 
+    void sampleLinkDelays(long elapsedNanos) {
+        linkDelays.addSamples(metadata.current(), elapsedNanos);
+    }
+
     void updatePlacement() {
         ClusterMetadata current = metadata.current();
-        PlanInputs inputs = new PlanInputs(current, rebalancing.isOpen());
+        PlanInputs inputs = new PlanInputs(current, rebalancing.isOpen(), linkDelays.getMeanNanosByNodeId());
         if (inputs.equals(plannedInputs)) {
             return;
         }
         plannedInputs = inputs;
-        metadata.putGroup(GroupPlanner.planController(current));
+        GroupPlacement controller = ControllerPlanner.planGroup(current, inputs.linkDelays());
+        if (!controller.targetVoters().equals(current.controller().targetVoters())) {
+            LOG.info("Moving the controller to the nodes {}", controller.targetVoters());
+        }
+        metadata.putGroup(controller);
         for (GroupPlacement shard :
                 GroupPlanner.planShards(current, updateShardLayout(current), inputs.mayRebalance())) {
             metadata.putGroup(nodes.isLive(shard.leaderId()) ? shard : shard.withLeader(GroupPlacement.NO_LEADER));

@@ -14,7 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 
-/** Chooses the voters and the preferred leaders of the Raft groups. */
+/** Chooses the voters and the preferred leaders of the shards. */
 public final class GroupPlanner {
     /** A move copies a whole shard, so few run at once; more when redundancy is at stake. */
     private static final int MAX_REBALANCING_MOVES = 4;
@@ -31,26 +31,6 @@ public final class GroupPlanner {
         }
 
         return LeaderPlanner.assignLeaders(nodes, shards);
-    }
-
-    /** Returns the next placement of the controller's group. */
-    public static GroupPlacement planController(ClusterMetadata metadata) {
-        List<Integer> voters = metadata.controller().targetVoters();
-        int leaderId = metadata.controller().leaderId();
-        // Of two voters in one zone, the follower moves.
-        ReplicaPlacer placer = new ReplicaPlacer(
-                metadata.nodes().values(), Role.CONTROLLER, List.of(voters), nodeId -> nodeId == leaderId ? 0 : 1);
-        int voterCount = Math.max(voters.size(), metadata.settings().replicationFactor());
-        GroupPlacement repaired = retarget(metadata.controller(), placer.repair(voters, voterCount));
-        GroupPlacement group = repaired.isMoving() ? repaired : retarget(repaired, placer.rebalance(voters));
-        group = group.isMoving() ? group : retarget(group, placer.replaceSlowMajority(voters));
-        // Every cut waits for this leader, so it moves off a slow node, and for no other reason.
-        ClusterNode leader = metadata.nodes().get(leaderId);
-        return group.withPreferredLeader(group.targetVoters().stream()
-                .filter(nodeId -> leader != null && leader.isSlow() && metadata.isResponsive(nodeId))
-                .max(Comparator.comparingInt(
-                        nodeId -> requireNonNull(metadata.nodes().get(nodeId)).capacityPercent()))
-                .orElse(GroupPlacement.NO_LEADER));
     }
 
     /** Returns the next placement of every shard on its way to {@code layout}. Unless {@code mayRebalance}, only repairs start. */
@@ -87,7 +67,7 @@ public final class GroupPlanner {
         }
     }
 
-    private static GroupPlacement retarget(GroupPlacement group, List<Integer> voters) {
+    static GroupPlacement retarget(GroupPlacement group, List<Integer> voters) {
         return voters.equals(group.targetVoters()) ? group : group.withTargetVoters(voters);
     }
 }

@@ -130,25 +130,35 @@ final class ReplicaPlacer {
 
     /** Like {@link #replaceSlowMajority}, if fewer than {@code minFastCount} nodes are not slow. Prefers targets with few replicas. */
     List<Integer> replaceSlowNode(List<Integer> current, int minFastCount) {
+        List<Integer> slowIds = current.stream()
+                .filter(nodeId -> isUp(nodeId) && getNode(nodeId).isSlow())
+                .sorted(byLoad.reversed())
+                .toList();
+        if (current.size() - slowIds.size() >= minFastCount) {
+            return current;
+        }
+        List<Integer> targetIds = candidateIds.stream().filter(nodeId -> getNode(nodeId).capacityPercent() == 100).sorted(byLoad).toList();
+        for (int source : slowIds) {
+            List<Integer> result = replaceNode(current, source, targetIds);
+            if (!result.equals(current)) {
+                return result;
+            }
+        }
+        return current;
+    }
+
+    /** Returns {@code current} with the first of {@code targetIds} that keeps the zone spread in place of {@code source}, if all are up. */
+    List<Integer> replaceNode(List<Integer> current, Integer source, List<Integer> targetIds) {
         if (!current.stream().allMatch(this::isUp)) {
             return current;
         }
-        List<Integer> slowIds = current.stream()
-                .filter(nodeId -> getNode(nodeId).isSlow())
-                .sorted(byLoad.reversed())
-                .toList();
-        for (Integer source : current.size() - slowIds.size() >= minFastCount ? List.<Integer>of() : slowIds) {
-            List<Integer> result = new ArrayList<>(current);
-            result.remove(/* element */ source);
-            Multiset<String> zones = countZones(result);
-            for (int target : ImmutableList.sortedCopyOf(byLoad, candidateIds)) {
-                if (!current.contains(target)
-                        && isUp(target)
-                        && getNode(target).capacityPercent() == 100
-                        && zones.count(getZone(target)) <= zones.count(getZone(source))) {
-                    result.add(target);
-                    return recordChange(current, result);
-                }
+        List<Integer> result = new ArrayList<>(current);
+        result.remove(/* element */ source);
+        Multiset<String> zones = countZones(result);
+        for (int target : targetIds) {
+            if (!current.contains(target) && isUp(target) && zones.count(getZone(target)) <= zones.count(getZone(source))) {
+                result.add(target);
+                return recordChange(current, result);
             }
         }
         return current;

@@ -1,0 +1,109 @@
+package io.lockstep.controller.placement;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.collect.SetMultimap;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.cluster.Role;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the voters and the leader of the controller's group. Every cut crosses the leader's link four times and a follower's
+ * twice, and a voter has little state, so they move to the nodes whose links are fastest. See journal/design/packet-budget.md.
+ */
+public final class ControllerPlanner {
+    private static final long MIN_GAIN_NANOS = MILLISECONDS.toNanos(4);
+
+    /** Above the delay that the controller's own messages add to a node, so that a move does not cause the next one. */
+    private static final double MIN_GAIN_FACTOR = 1.6;
+
+    private final ClusterMetadata metadata;
+    private final Map<Integer, Long> delayNanosByNodeId;
+    private final int leaderId;
+
+    private ControllerPlanner(ClusterMetadata metadata, Map<Integer, Long> delayNanosByNodeId) {
+        this.metadata = metadata;
+        this.delayNanosByNodeId = delayNanosByNodeId;
+        this.leaderId = metadata.controller().leaderId();
+    }
+
+    /** Returns the next placement. {@code delayNanosByNodeId} has the link delays that are known. */
+    public static GroupPlacement planGroup(ClusterMetadata metadata, Map<Integer, Long> delayNanosByNodeId) {
+        ControllerPlanner planner = new ControllerPlanner(metadata, delayNanosByNodeId);
+        GroupPlacement group = planner.planVoters();
+        return group.withPreferredLeader(planner.chooseLeader(group.targetVoters()));
+    }
+
+    private GroupPlacement planVoters() {
+        List<Integer> voters = metadata.controller().targetVoters();
+        // Of two voters in one zone, the follower moves.
+        ReplicaPlacer placer = new ReplicaPlacer(
+                metadata.nodes().values(), Role.CONTROLLER, List.of(voters), nodeId -> nodeId == leaderId ? 0 : 1);
+        int voterCount = Math.max(voters.size(), metadata.settings().replicationFactor());
+        GroupPlacement group = GroupPlanner.retarget(metadata.controller(), placer.repair(voters, voterCount));
+        group = group.isMoving() ? group : GroupPlanner.retarget(group, placer.rebalance(voters));
+        group = group.isMoving() ? group : GroupPlanner.retarget(group, placer.replaceSlowMajority(voters));
+        return group.isMoving() ? group : GroupPlanner.retarget(group, replaceDelayedFollower(placer, voters));
+    }
+
+    private List<Integer> replaceDelayedFollower(ReplicaPlacer placer, List<Integer> voters) {
+        List<Integer> fastestIds = sortByDelay(delayNanosByNodeId.keySet().stream().filter(this::hasFullCapacity));
+        for (int followerId : sortByDelay(voters.stream().filter(nodeId -> nodeId != leaderId)).reversed()) {
+            List<Integer> fasterIds = fastestIds.stream().filter(nodeId -> isMuchFaster(nodeId, followerId)).toList();
+            if (!fasterIds.isEmpty()) {
+                // Projectors would leave a new voter, which copies their state.
+                SetMultimap<Integer, Role> hostedRoles = metadata.listHostedRoles();
+                List<Integer> result = placer.replaceNode(
+                        voters,
+                        followerId,
+                        fasterIds.stream().filter(nodeId -> !hostedRoles.containsEntry(nodeId, Role.PROJECTOR)).toList());
+                if (!result.equals(voters)) {
+                    return result;
+                }
+            }
+        }
+        return voters;
+    }
+
+    /** Every cut waits for a change of the leader, so it leaves only a slow node, or for a much faster one. */
+    private int chooseLeader(List<Integer> voters) {
+        ClusterNode leader = metadata.nodes().get(leaderId);
+        if (leader != null && leader.isSlow()) {
+            return voters.stream()
+                    .filter(metadata::isResponsive)
+                    .max(Comparator.comparingInt(
+                            nodeId -> requireNonNull(metadata.nodes().get(nodeId)).capacityPercent()))
+                    .orElse(GroupPlacement.NO_LEADER);
+        }
+        return sortByDelay(voters.stream().filter(this::hasFullCapacity)).stream()
+                .filter(nodeId -> isMuchFaster(nodeId, leaderId))
+                .findFirst()
+                .orElse(GroupPlacement.NO_LEADER);
+    }
+
+    private boolean hasFullCapacity(int nodeId) {
+        ClusterNode node = metadata.nodes().get(nodeId);
+        return node != null && node.isUp() && node.capacityPercent() == 100;
+    }
+
+    private boolean isMuchFaster(int nodeId, int otherId) {
+        Long delayNanos = delayNanosByNodeId.get(nodeId);
+        Long otherNanos = delayNanosByNodeId.get(otherId);
+        return delayNanos != null
+                && otherNanos != null
+                && otherNanos >= Math.max(delayNanos + MIN_GAIN_NANOS, MIN_GAIN_FACTOR * delayNanos);
+    }
+
+    /** Omits the nodes whose delay is unknown. */
+    private List<Integer> sortByDelay(Stream<Integer> nodeIds) {
+        return nodeIds.filter(delayNanosByNodeId::containsKey)
+                .sorted(Comparator.comparing(nodeId -> requireNonNull(delayNanosByNodeId.get(nodeId))))
+                .toList();
+    }
+}
