@@ -21,7 +21,8 @@ class ControllerPlacementTest {
                 return message;
             }
             cluster.simulation.schedule(
-                    MILLISECONDS.toNanos(delayMillisByNodeId.applyAsLong(sender.nodeId()) + delayMillisByNodeId.applyAsLong(destination.nodeId())),
+                    MILLISECONDS.toNanos(delayMillisByNodeId.applyAsLong(sender.nodeId())
+                            + delayMillisByNodeId.applyAsLong(destination.nodeId())),
                     () -> cluster.simulation.network().deliver(sender, destination, message));
             return null;
         });

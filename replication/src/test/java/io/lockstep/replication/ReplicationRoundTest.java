@@ -58,6 +58,9 @@ class ReplicationRoundTest {
 
     @Test
     void roundsLengthenWhileTheNetworkIsSlowAndThenReturn() {
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            cluster.getHost(nodeId).setPacingPolicy(PacingPolicy.forCluster(12, 4));
+        }
         cluster.simulation
                 .network()
                 .setConditions(new NetworkConditions(Duration.ofMillis(30), 0, 0, 0, Duration.ZERO));

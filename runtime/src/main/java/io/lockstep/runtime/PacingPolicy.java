@@ -83,10 +83,10 @@ public record PacingPolicy(long minRoundIntervalNanos, long cutIntervalNanos) {
         return Math.max(minRoundIntervalNanos, Math.round(load * LOADED_ROUND_INTERVAL_NANOS));
     }
 
-    /** Lengthens {@code intervalNanos} while a commit takes {@code commitNanos}, unless rounds are not paced at all. */
-    public static long stretchRoundInterval(long intervalNanos, long commitNanos) {
-        return intervalNanos == 0
-                ? 0
+    /** Lengthens {@code intervalNanos} while a commit takes {@code commitNanos}, unless rounds are not paced or the cluster is minimal. */
+    public long stretchRoundInterval(long intervalNanos, long commitNanos) {
+        return intervalNanos == 0 || cutIntervalNanos <= LOADED_ROUND_INTERVAL_NANOS
+                ? intervalNanos
                 : Math.max(intervalNanos, Math.min(commitNanos, MAX_PACED_COMMIT_NANOS) / MAX_ROUNDS_PER_COMMIT);
     }
 

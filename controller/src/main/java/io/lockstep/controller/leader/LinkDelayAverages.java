@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.lockstep.controller.feed.NodeStatus;
+import io.lockstep.controller.leader.state.NodeTracker;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
-import io.lockstep.controller.leader.state.NodeTracker;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,7 +39,8 @@ final class LinkDelayAverages {
         windowNanos += elapsedNanos;
         if (windowNanos >= WINDOW_NANOS) {
             samplesByNodeId.values().removeIf(samples -> 2 * samples.getCount() < sampleCount);
-            meanNanosByNodeId = ImmutableMap.copyOf(Maps.transformValues(samplesByNodeId, samples -> Math.round(samples.getAverage())));
+            meanNanosByNodeId = ImmutableMap.copyOf(
+                    Maps.transformValues(samplesByNodeId, samples -> Math.round(samples.getAverage())));
             samplesByNodeId.clear();
             windowNanos = 0;
             sampleCount = 0;

@@ -25,11 +25,13 @@ public final class ControllerPlanner {
 
     private final ClusterMetadata metadata;
     private final Map<Integer, Long> delayNanosByNodeId;
+    private final SetMultimap<Integer, Role> hostedRoles;
     private final int leaderId;
 
     private ControllerPlanner(ClusterMetadata metadata, Map<Integer, Long> delayNanosByNodeId) {
         this.metadata = metadata;
         this.delayNanosByNodeId = delayNanosByNodeId;
+        this.hostedRoles = metadata.listHostedRoles();
         this.leaderId = metadata.controller().leaderId();
     }
 
@@ -44,7 +46,10 @@ public final class ControllerPlanner {
         List<Integer> voters = metadata.controller().targetVoters();
         // Of two voters in one zone, the follower moves.
         ReplicaPlacer placer = new ReplicaPlacer(
-                metadata.nodes().values(), Role.CONTROLLER, List.of(voters), nodeId -> nodeId == leaderId ? 0 : 1);
+                metadata.nodes().values(),
+                Role.CONTROLLER,
+                List.of(voters),
+                nodeId -> nodeId == leaderId ? 0 : hasProjectors(nodeId) ? 2 : 1);
         int voterCount = Math.max(voters.size(), metadata.settings().replicationFactor());
         GroupPlacement group = GroupPlanner.retarget(metadata.controller(), placer.repair(voters, voterCount));
         group = group.isMoving() ? group : GroupPlanner.retarget(group, placer.rebalance(voters));
@@ -53,19 +58,16 @@ public final class ControllerPlanner {
     }
 
     private List<Integer> replaceDelayedFollower(ReplicaPlacer placer, List<Integer> voters) {
-        List<Integer> fastestIds = sortByDelay(delayNanosByNodeId.keySet().stream().filter(this::hasFullCapacity));
-        for (int followerId : sortByDelay(voters.stream().filter(nodeId -> nodeId != leaderId)).reversed()) {
-            List<Integer> fasterIds = fastestIds.stream().filter(nodeId -> isMuchFaster(nodeId, followerId)).toList();
-            if (!fasterIds.isEmpty()) {
-                // Projectors would leave a new voter, which copies their state.
-                SetMultimap<Integer, Role> hostedRoles = metadata.listHostedRoles();
-                List<Integer> result = placer.replaceNode(
-                        voters,
-                        followerId,
-                        fasterIds.stream().filter(nodeId -> !hostedRoles.containsEntry(nodeId, Role.PROJECTOR)).toList());
-                if (!result.equals(voters)) {
-                    return result;
-                }
+        List<Integer> fastestIds = sortByDelay(delayNanosByNodeId.keySet().stream()
+                .filter(nodeId -> hasFullCapacity(nodeId) && !hasProjectors(nodeId)));
+        for (int followerId : sortByDelay(voters.stream().filter(nodeId -> nodeId != leaderId))
+                .reversed()) {
+            List<Integer> fasterIds = fastestIds.stream()
+                    .filter(nodeId -> isMuchFaster(nodeId, followerId))
+                    .toList();
+            List<Integer> result = placer.replaceNode(voters, followerId, fasterIds);
+            if (!result.equals(voters)) {
+                return result;
             }
         }
         return voters;
@@ -77,14 +79,19 @@ public final class ControllerPlanner {
         if (leader != null && leader.isSlow()) {
             return voters.stream()
                     .filter(metadata::isResponsive)
-                    .max(Comparator.comparingInt(
-                            nodeId -> requireNonNull(metadata.nodes().get(nodeId)).capacityPercent()))
+                    .max(Comparator.comparingInt(nodeId ->
+                            requireNonNull(metadata.nodes().get(nodeId)).capacityPercent()))
                     .orElse(GroupPlacement.NO_LEADER);
         }
         return sortByDelay(voters.stream().filter(this::hasFullCapacity)).stream()
                 .filter(nodeId -> isMuchFaster(nodeId, leaderId))
                 .findFirst()
                 .orElse(GroupPlacement.NO_LEADER);
+    }
+
+    /** Such a node has the most traffic, and its projectors would leave a new voter, which copies their state. */
+    private boolean hasProjectors(int nodeId) {
+        return hostedRoles.containsEntry(nodeId, Role.PROJECTOR);
     }
 
     private boolean hasFullCapacity(int nodeId) {
@@ -97,7 +104,8 @@ public final class ControllerPlanner {
         Long otherNanos = delayNanosByNodeId.get(otherId);
         return delayNanos != null
                 && otherNanos != null
-                && otherNanos >= Math.max(delayNanos + MIN_GAIN_NANOS, MIN_GAIN_FACTOR * delayNanos);
+                && otherNanos >= delayNanos + MIN_GAIN_NANOS
+                && otherNanos >= MIN_GAIN_FACTOR * delayNanos;
     }
 
     /** Omits the nodes whose delay is unknown. */

@@ -137,7 +137,10 @@ final class ReplicaPlacer {
         if (current.size() - slowIds.size() >= minFastCount) {
             return current;
         }
-        List<Integer> targetIds = candidateIds.stream().filter(nodeId -> getNode(nodeId).capacityPercent() == 100).sorted(byLoad).toList();
+        List<Integer> targetIds = candidateIds.stream()
+                .filter(nodeId -> getNode(nodeId).capacityPercent() == 100)
+                .sorted(byLoad)
+                .toList();
         for (int source : slowIds) {
             List<Integer> result = replaceNode(current, source, targetIds);
             if (!result.equals(current)) {
@@ -156,7 +159,9 @@ final class ReplicaPlacer {
         result.remove(/* element */ source);
         Multiset<String> zones = countZones(result);
         for (int target : targetIds) {
-            if (!current.contains(target) && isUp(target) && zones.count(getZone(target)) <= zones.count(getZone(source))) {
+            if (!current.contains(target)
+                    && isUp(target)
+                    && zones.count(getZone(target)) <= zones.count(getZone(source))) {
                 result.add(target);
                 return recordChange(current, result);
             }

@@ -374,7 +374,7 @@ public final class RaftHost implements ReplicationHost {
                 .allMatch(groupId -> groups.get(groupId).isCaughtUp() || joiningGroupIds.contains(groupId));
         outbox.tick();
         load.recordTick(wal.appendedEntryCount(), loop.cpuNanos());
-        scheduler.setInterval(PacingPolicy.stretchRoundInterval(
+        scheduler.setInterval(pacingPolicy.stretchRoundInterval(
                 pacingPolicy.computeRoundIntervalNanos(load.entriesPerSecond(), load.utilization()),
                 sampler.getMeanCommitNanos()));
         schedulePass();
