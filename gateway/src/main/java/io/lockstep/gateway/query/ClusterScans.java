@@ -21,6 +21,7 @@ import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.executor.ScanProvider;
 import io.lockstep.sql.function.PortableContext;
+import io.lockstep.sql.plan.GlobalIndexLookup;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ScanFragment;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterScans implements ScanProvider {
     private final StatementContext context;
     private final Lane lane;
-    private final long catalogVersion;
+    private final Catalog catalog;
     private final ScanCache cache;
     private final IndexChooser indexes;
     private final @Nullable Cut cut;
@@ -47,17 +48,17 @@ final class ClusterScans implements ScanProvider {
     /**
      * Creates a provider.
      *
-     * @param catalogVersion the version under which the query was planned
+     * @param catalog that of the cut, under which the query was planned
      * @param cut null if the query reads no table, and at most one view once
      * @param lockedRows the rows under the transaction's keys, which replace those at the cut
      */
-    ClusterScans(
-            StatementContext context, long catalogVersion, ScanCache cache, @Nullable Cut cut, LockedRows lockedRows) {
+    ClusterScans(StatementContext context, Catalog catalog, ScanCache cache, @Nullable Cut cut, LockedRows lockedRows) {
         this.context = context;
         this.lane = context.session().lane();
-        this.catalogVersion = catalogVersion;
+        this.catalog = catalog;
         this.cache = cache;
-        this.indexes = new IndexChooser(lane.cluster(), cache, cut == null ? IndexAccess.CURRENT_CUT : cut.number());
+        this.indexes =
+                new IndexChooser(lane.cluster(), catalog, cache, cut == null ? IndexAccess.CURRENT_CUT : cut.number());
         this.cut = cut;
         this.lockedRows = lockedRows;
         this.lockedKeys = Set.copyOf(context.session().coordinator().rows().getLockedKeys());
@@ -155,7 +156,10 @@ final class ClusterScans implements ScanProvider {
 
     @Override
     public @Nullable RowSource openPartialAggregate(ScanQuery query, ScanFragment.Groups groups) {
-        return query.scan() instanceof Plan.TableScan && !hasLockedRows(query) && indexes.chooseIndex(query) == null
+        return query.scan() instanceof Plan.TableScan
+                        && !hasLockedRows(query)
+                        && indexes.chooseIndex(query) == null
+                        && indexes.chooseLookup(query) == null
                 ? reportPages(query, createTableScans().openPartialAggregate(query, groups))
                 : null;
     }
@@ -169,10 +173,14 @@ final class ClusterScans implements ScanProvider {
         IndexAccess index = indexes.chooseIndex(query);
         Catalog current = lane.cluster().metadata().catalog();
         if (cut == null
-                && current.version() != catalogVersion
+                && current.version() != catalog.version()
                 && !current.tableLocks().isEmpty()) {
             // The index may belong to a refill whose lock the statement has not seen.
             throw new SqlException(ShardResult.STALE_PLAN);
+        }
+        GlobalIndexLookup lookup = indexes.chooseLookup(query);
+        if (lookup != null) {
+            return reportPages(query, createTableScans().openLookup(query, lookup));
         }
         return reportPages(
                 query,

@@ -79,8 +79,8 @@ public final class ConstraintCheck {
         TransactionIsolation isolation = session.transaction().isolation();
         Function<Snapshot, RowSource> execution = snapshot -> {
             StatementContext context = new StatementContext(session, new Object[0]);
-            ClusterScans scans = new ClusterScans(
-                    context, snapshot.catalog().version(), new ScanCache(storedPlan), snapshot.cut(), ownRows);
+            ClusterScans scans =
+                    new ClusterScans(context, snapshot.catalog(), new ScanCache(storedPlan), snapshot.cut(), ownRows);
             session.token().addCut(snapshot.cut().number());
             RowSource rows = RowSources.addCloseAction(
                     ClusterScans.execute(storedPlan, context, scans), () -> isolation.releaseSnapshot(snapshot));

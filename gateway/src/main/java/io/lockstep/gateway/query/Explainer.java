@@ -12,6 +12,7 @@ import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.plan.AccessPath;
 import io.lockstep.sql.plan.BoundStatement;
 import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.GlobalIndexLookup;
 import io.lockstep.sql.plan.LockingQuery;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.PlanPrinter;
@@ -73,8 +74,15 @@ public final class Explainer {
         if (isKeyedRead) {
             return List.of("Read: linearizable, from the leader of one shard");
         }
-        IndexAccess access =
-                ClusterScans.chooseIndex(session.lane().cluster().metadata(), query, IndexAccess.CURRENT_CUT);
+        IndexChooser indexes = new IndexChooser(
+                session.lane().cluster(), catalog, new ScanCache(query.scan()), IndexAccess.CURRENT_CUT);
+        IndexAccess access = indexes.chooseIndex(query);
+        GlobalIndexLookup lookup = indexes.chooseLookup(query);
+        if (lookup != null) {
+            return List.of(
+                    "Read: index look-up at one cut, on the shards of the entry and of its row",
+                    "Index: " + lookup.index().name());
+        }
         if (access == null) {
             AccessPath path =
                     query.getAccessPath(((Plan.TableScan) query.scan()).table().getPrimaryKeyOrder());

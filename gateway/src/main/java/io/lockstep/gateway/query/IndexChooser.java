@@ -2,6 +2,11 @@ package io.lockstep.gateway.query;
 
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.runtime.work.WorkMeter;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.plan.GlobalIndexLookup;
+import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.ScanQuery;
 import org.jspecify.annotations.Nullable;
 
@@ -11,12 +16,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class IndexChooser {
     private final ClusterView cluster;
+    private final Catalog catalog;
     private final ScanCache cache;
     private final long cutNumber;
     private @Nullable ScanQuery lastQuery;
     private @Nullable IndexAccess lastIndex;
+    private @Nullable GlobalIndexLookup lastLookup;
 
-    IndexChooser(ClusterView cluster, ScanCache cache, long cutNumber) {
+    /** {@code catalog} is that of the cut. */
+    IndexChooser(ClusterView cluster, Catalog catalog, ScanCache cache, long cutNumber) {
+        this.catalog = catalog;
         this.cluster = cluster;
         this.cache = cache;
         this.cutNumber = cutNumber;
@@ -30,8 +39,41 @@ final class IndexChooser {
             lastIndex = WorkMeter.getCurrent().isInComputation()
                     ? ClusterScans.chooseIndex(cluster.metadata(), query, cutNumber)
                     : cache.chooseIndex(cluster.metadata(), query, cutNumber);
+            lastLookup = findLookup(query, lastIndex);
+            lastIndex = lastLookup == null ? lastIndex : null;
             lastQuery = query;
         }
         return lastIndex;
+    }
+
+    /** Returns the global index that answers {@code query}, in which case {@link #chooseIndex} returns null. */
+    @Nullable
+    GlobalIndexLookup chooseLookup(ScanQuery query) {
+        return chooseIndex(query) == null ? lastLookup : null;
+    }
+
+    /** A dataflow with the same keys needs fewer requests. */
+    private @Nullable GlobalIndexLookup findLookup(ScanQuery query, @Nullable IndexAccess dataflow) {
+        if (!(query.scan() instanceof Plan.TableScan(Table table, var _))
+                || table.localIndexes().isEmpty()) {
+            return null;
+        }
+        GlobalIndexLookup lookup = GlobalIndexLookup.choose(table, query);
+        return lookup != null
+                        && hasAllEntries(table, lookup.index())
+                        && (dataflow == null
+                                || !dataflow.path()
+                                        .prefix()
+                                        .equals(lookup.path().prefix()))
+                ? lookup
+                : null;
+    }
+
+    /** An open transaction may still be building the index. Shards delete a dropped one although an old cut has it. */
+    private boolean hasAllEntries(Table table, Index index) {
+        return table.equals(catalog.findTable(table.id()))
+                && catalog.tableLocks().stream()
+                        .noneMatch(lock -> lock.tableIds().contains(table.id()))
+                && cluster.metadata().catalog().findRelation(index.id()) != null;
     }
 }

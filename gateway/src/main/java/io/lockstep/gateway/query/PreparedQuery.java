@@ -270,8 +270,7 @@ public final class PreparedQuery {
     }
 
     private RowSource execute(StatementContext context, @Nullable Cut cut, LockedRows lockedRows) {
-        return ClusterScans.execute(
-                plan, context, new ClusterScans(context, catalog.version(), scanCache, cut, lockedRows));
+        return ClusterScans.execute(plan, context, new ClusterScans(context, catalog, scanCache, cut, lockedRows));
     }
 
     /** Makes the cut cover the latest state of the shards whose keys the query names, which keeps it linearizable. */

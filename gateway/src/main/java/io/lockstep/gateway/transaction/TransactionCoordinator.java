@@ -119,6 +119,10 @@ public final class TransactionCoordinator {
         hasCommittedRows = true;
     }
 
+    public boolean hasCommittedRows() {
+        return hasCommittedRows;
+    }
+
     /** Returns {@code error}, extended by what the running statement has committed despite it. */
     public SqlError describeCommittedRows(SqlError error) {
         return hasCommittedRows ? PartialCommits.describe(error, "the writes of this statement") : error;

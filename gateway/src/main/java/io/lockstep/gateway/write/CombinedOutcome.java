@@ -1,5 +1,7 @@
 package io.lockstep.gateway.write;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.gateway.transaction.WriteOutcome;
 import java.util.List;
@@ -10,6 +12,10 @@ import java.util.List;
  * @param bulkRowCount the rows that were committed outside the transaction
  */
 record CombinedOutcome(List<ShardCall> calls, long bulkRowCount) implements WriteOutcome {
+    CombinedOutcome withCalls(List<ShardCall> addedCalls) {
+        return new CombinedOutcome(ImmutableList.copyOf(Iterables.concat(calls, addedCalls)), bulkRowCount);
+    }
+
     @Override
     public boolean hasSucceeded() {
         return calls.stream().allMatch(ShardCall::hasSucceeded);

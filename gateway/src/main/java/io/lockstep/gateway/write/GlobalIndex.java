@@ -23,6 +23,7 @@ import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.packed.MeteredRows;
 import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -109,7 +110,7 @@ final class GlobalIndex {
             return null;
         }
         byte[] packedRow = MeteredRows.encodeRow(ObjectArrays.concat((Object) packPrimaryKey(table, row), values));
-        return new Entry(ConstraintKeys.forIndexEntry(values), new ByteKey(packedRow));
+        return new Entry(ConstraintKeys.forIndexEntry(KeyCodec.encode(values)), new ByteKey(packedRow));
     }
 
     static byte[] packPrimaryKey(Table table, Object[] row) {

@@ -81,7 +81,7 @@ final class GlobalUpsert {
                 .<Expression>mapToObj(column -> new Expression.Parameter(
                         column, table.columns().get(column).type()))
                 .toList();
-        insert = PreparedWrite.ofFixedPlan(
+        insert = PreparedWrite.ofPart(
                 catalog,
                 new WritePlan.Insert(
                         table.id(),
@@ -91,7 +91,7 @@ final class GlobalUpsert {
                         shifted.returning()));
         update = onConflict.assignments().isEmpty()
                 ? null
-                : PreparedWrite.ofFixedPlan(catalog, planUpdate(onConflict, shifted.returning()));
+                : PreparedWrite.ofPart(catalog, planUpdate(onConflict, shifted.returning()));
     }
 
     /** Returns null unless {@code plan} is such an INSERT. */

@@ -1,7 +1,5 @@
 package io.lockstep.gateway.write;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.ScannedKeys;
 import io.lockstep.gateway.session.Session;
@@ -16,7 +14,6 @@ import io.lockstep.storage.ByteKey;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One execution of a write that reads tables under the shard key values that it writes, and so must lock them first. An
@@ -26,8 +23,6 @@ final class LockingWrite {
     /** A query such as one with an unordered LIMIT may never choose the same values twice. The last attempt accepts any. */
     private static final int MAX_ATTEMPT_COUNT = 8;
 
-    private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(10);
-
     private static final SqlError KEYS_NOT_LOCKED =
             new SqlError(SqlState.SERIALIZATION_FAILURE, "the statement read a shard key value before locking it");
 
@@ -36,7 +31,6 @@ final class LockingWrite {
     private final ScannedKeys scannedKeys;
     private final Function<LockingWrite, LoopFuture<WriteOutcome>> body;
     private final boolean isWholeTransaction;
-    private final long initialProgress;
 
     /** The values that the current attempt locks before it reads. */
     private List<ByteKey> keys = List.of();
@@ -45,7 +39,6 @@ final class LockingWrite {
     private List<ByteKey> addedKeys = List.of();
 
     private int attemptCount = 1;
-    private @Nullable Long firstConflictNanos;
 
     private LockingWrite(
             Session session,
@@ -58,7 +51,6 @@ final class LockingWrite {
         this.scannedKeys = scannedKeys;
         this.isWholeTransaction = isWholeTransaction;
         this.body = body;
-        this.initialProgress = session.progress();
     }
 
     /** {@code body} runs the reads, and calls {@link #checkKeys} or {@link #releaseSearchedKeys} before its first write. */
@@ -107,21 +99,18 @@ final class LockingWrite {
 
         locks.enqueueLocks(session, orderedKeys);
         return Futures.call(() -> body.apply(this))
-                .thenCompose(this::finishAttempt)
+                .thenApply(this::finishAttempt)
                 .exceptionallyCompose(this::retry);
     }
 
-    private LoopFuture<WriteOutcome> finishAttempt(WriteOutcome outcome) {
+    private WriteOutcome finishAttempt(WriteOutcome outcome) {
         // A value without rows must not use up the only one of the transaction.
         if (isWholeTransaction
                 || !locks.isNamed()
                 || !session.transaction().isolation().allowsSeveralKeys()) {
             releaseUnwrittenKeys();
         }
-        // The statement can start over only until it completes, so its commit must be a part of it.
-        return canRetryConflict() && getRows().hasWrites()
-                ? session.coordinator().commitStatement().thenApply(_ -> outcome)
-                : LoopFuture.completedFuture(outcome);
+        return outcome;
     }
 
     private LoopFuture<WriteOutcome> retry(Throwable failure) {
@@ -139,28 +128,8 @@ final class LockingWrite {
             } else {
                 releaseUnwrittenKeys();
             }
-            return LoopFuture.failedFuture(failure);
         }
-        if (!Futures.hasSqlState(failure, SqlState.SERIALIZATION_FAILURE) || !canRetryConflict() || !hasTimeToRetry()) {
-            return LoopFuture.failedFuture(failure);
-        }
-        var _ = getRows().abort();
-        session.restoreProgress(initialProgress);
-        session.restartStatement();
-        return session.sleep(RETRY_DELAY_NANOS).thenCompose(_ -> runAttempt());
-    }
-
-    /** The locks make the statement an open transaction, which a schema change or a new leader can end. */
-    private boolean canRetryConflict() {
-        return isWholeTransaction && !keys.isEmpty();
-    }
-
-    private boolean hasTimeToRetry() {
-        long nowNanos = session.lane().loop().nowNanos();
-        if (firstConflictNanos == null) {
-            firstConflictNanos = nowNanos;
-        }
-        return nowNanos - firstConflictNanos <= session.settings().waitTimeoutNanos();
+        return LoopFuture.failedFuture(failure);
     }
 
     /** Returns those of {@code candidates} under which the statement reads, or none if it may not lock them all. */

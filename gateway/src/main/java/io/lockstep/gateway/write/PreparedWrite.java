@@ -2,8 +2,7 @@ package io.lockstep.gateway.write;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import io.lockstep.gateway.query.PreparedQuery;
@@ -32,12 +31,11 @@ import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
-import io.lockstep.storage.RowCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +45,11 @@ public final class PreparedWrite implements BatchedWrite {
     private static final int MAX_UNMETERED_BYTES = 16 << 10;
 
     static final ByteKey NULL_KEY = new ByteKey(KeyCodec.encodeValue(null));
+
+    /** The rest of a statement, which needs the results of all its calls. */
+    interface Completion {
+        LoopFuture<WriteOutcome> completeStatement(Session session, List<ShardCall> calls);
+    }
 
     private final Command.Write command;
     private final Function<Catalog, Command.Write> rebinder;
@@ -71,13 +74,15 @@ public final class PreparedWrite implements BatchedWrite {
     private final @Nullable GlobalUpsert globalUpsert;
     private final boolean hasDeferrableKeys;
     private final boolean mayChangeShardKey;
-    private final @Nullable PreparedQuery firstKeyChange;
 
     private final boolean hasDependentRows;
     private final boolean canRepeatShardKey;
 
-    /** Takes the parameter count. Null unless the statement can move rows from one shard key value to others. */
-    private final @Nullable IntFunction<ShardKeyUpdate> shardKeyUpdateFactory;
+    /** Null unless the statement is an UPDATE that can move rows to other shard key values. */
+    private final @Nullable Supplier<ShardKeyUpdate> shardKeyUpdate;
+
+    /** Null if the calls of the statement are all that it does, so that they may commit without a further look. */
+    private final @Nullable Completion completion;
 
     /**
      * Prepares {@code command}, whose statement has {@code parameterCount} parameters. {@code rebinder} binds its
@@ -85,15 +90,16 @@ public final class PreparedWrite implements BatchedWrite {
      */
     public PreparedWrite(
             Catalog catalog, Command.Write command, int parameterCount, Function<Catalog, Command.Write> rebinder) {
-        this(catalog, command, parameterCount, rebinder, /* isFixed= */ false);
+        this(catalog, command, parameterCount, rebinder, null);
     }
 
-    private PreparedWrite(
+    /** Prepares a part of another write if {@code partCompletion} is present. That replaces the enforcement of constraints. */
+    PreparedWrite(
             Catalog catalog,
             Command.Write command,
             int parameterCount,
             Function<Catalog, Command.Write> rebinder,
-            boolean isFixed) {
+            @Nullable Completion partCompletion) {
         this.command = command;
         this.rebinder = rebinder;
         table = catalog.getTable(command.plan().tableId());
@@ -124,26 +130,22 @@ public final class PreparedWrite implements BatchedWrite {
                 : new WriteLocks(catalog, table, reads, command.lockKeys());
         constraints = findConstraints(catalog, plan);
         enforcer = new ConstraintEnforcer(catalog, constraints);
-        globalUpsert = isFixed ? null : GlobalUpsert.prepare(catalog, plan);
+        completion = partCompletion != null || constraints.isEmpty() ? partCompletion : this::enforceConstraints;
+        globalUpsert = partCompletion != null ? null : GlobalUpsert.prepare(catalog, plan);
         hasDeferrableKeys = !(plan instanceof WritePlan.Delete)
                 && table.foreignKeys().stream().anyMatch(ForeignKey::isDeferrable);
         mayChangeShardKey = plan.mayChangeColumns(table, List.of(table.getShardKeyColumn()));
-        firstKeyChange = command.keyChangeCheck() == null
-                ? null
-                : new PreparedQuery(catalog, command.keyChangeCheck().planFirstViolation());
 
         hasDependentRows = changesParentKeys(catalog, table, command.plan());
         canRepeatShardKey = table.primaryKey().size() > 1 && namesSingleRows(table, command.plan(), parameterCount);
 
-        shardKeyUpdateFactory = command.plan() instanceof WritePlan.Update update
-                        && update.assignments().stream()
-                                .anyMatch(assignment -> assignment.column() == table.getShardKeyColumn())
-                ? totalCount -> new ShardKeyUpdate(catalog, update, totalCount)
+        shardKeyUpdate = mayChangeShardKey && plan instanceof WritePlan.Update && partCompletion == null
+                ? Suppliers.memoize(() -> new ShardKeyUpdate(catalog, command, parameterCount, rebinder))
                 : null;
     }
 
-    /** Prepares a part of another write, for {@link RowCalls}. All parts must use one schema version, so a schema change fails it. */
-    static PreparedWrite ofFixedPlan(Catalog catalog, WritePlan plan) {
+    /** Prepares a part of a write that enforces the constraints itself. All parts must use one schema version, so a schema change fails it. */
+    static PreparedWrite ofPart(Catalog catalog, WritePlan plan) {
         return new PreparedWrite(
                 catalog,
                 new Command.Write(plan, null, List.of(), null),
@@ -151,7 +153,10 @@ public final class PreparedWrite implements BatchedWrite {
                 _ -> {
                     throw createSchemaChangeError();
                 },
-                /* isFixed= */ true);
+                (_, calls) -> {
+                    calls.forEach(ShardCall::takeReportedRows);
+                    return LoopFuture.completedFuture(new CombinedOutcome(calls, 0));
+                });
     }
 
     /** Queues the statement in the session's transaction. */
@@ -159,8 +164,7 @@ public final class PreparedWrite implements BatchedWrite {
         checkTarget(session);
         session.transaction().isolation().recordWrite();
         var _ = deferKeys(session);
-        return (!constraints.isEmpty() || shardKeyUpdateFactory != null)
-                        && locks == null
+        return (completion != null || shardKeyUpdate != null || locks != null)
                         && session.transaction().isSingleStatement()
                 ? RestartableWrite.execute(session, shardPlan.catalogVersion(), () -> executeOnce(session, parameters))
                 : executeOnce(session, parameters);
@@ -173,7 +177,10 @@ public final class PreparedWrite implements BatchedWrite {
                 && DeferredReferences.deferKeys(session, table);
     }
 
-    private LoopFuture<WriteOutcome> executeOnce(Session session, PackedParameters parameters) {
+    LoopFuture<WriteOutcome> executeOnce(Session session, PackedParameters parameters) {
+        if (shardKeyUpdate != null && !session.settings().isSingleKey()) {
+            return shardKeyUpdate.get().execute(session, parameters);
+        }
 
         if (source == null && computedParameters == null) {
             return enqueueWrite(session, parameters.toByteArray());
@@ -223,11 +230,7 @@ public final class PreparedWrite implements BatchedWrite {
             GlobalUpsert.Execution upsert = globalUpsert.start(session);
             return upsert.addRow(parameters).thenCompose(_ -> upsert.finish());
         }
-        if (shardKeyUpdateFactory != null && !session.settings().isSingleKey()) {
-            return shardKeyUpdateFactory
-                    .apply(RowCodec.countFields(parameters, 0, parameters.length))
-                    .execute(session, parameters);
-        }
+
         return hasComputedShardKey || parameters.length > MAX_UNMETERED_BYTES
                 ? computeShardKey(session, parameters).thenCompose(key -> enqueueCall(session, key, parameters))
                 : enqueueCall(session, keyContext.encodeShardKey(shardKey, parameters), parameters);
@@ -276,9 +279,9 @@ public final class PreparedWrite implements BatchedWrite {
         return remoteParentIds;
     }
 
-    /** Returns whether its calls must not commit before the {@link #enforcer} has seen their results. */
-    boolean hasGlobalConstraints() {
-        return !constraints.isEmpty();
+    /** Returns whether the statement continues after its calls, which therefore must not commit by themselves. */
+    boolean needsResults() {
+        return completion != null;
     }
 
     ConstraintEnforcer enforcer() {
@@ -357,17 +360,21 @@ public final class PreparedWrite implements BatchedWrite {
     }
 
     private LoopFuture<WriteOutcome> finishCall(Session session, ShardCall call) {
-        return constraints.isEmpty() ? LoopFuture.completedFuture(call) : enforceConstraints(session, List.of(call));
+        return completion == null ? LoopFuture.completedFuture(call) : finishCalls(session, List.of(call));
     }
 
-    /** Sends {@code calls}, which are all those of the statement, and enforces the global constraints on their changes. */
-    LoopFuture<WriteOutcome> enforceConstraints(Session session, List<ShardCall> calls) {
+    /** Ends the statement, all of whose {@code calls} have been queued. */
+    LoopFuture<WriteOutcome> finishCalls(Session session, List<ShardCall> calls) {
+        Completion rest = completion;
+        if (rest == null) {
+            return LoopFuture.completedFuture(new CombinedOutcome(calls, 0));
+        }
         session.recordProgress();
-        return session.coordinator()
-                .rows()
-                .flush()
-                .thenCompose(_ -> enforcer.enforceOnCalls(session, calls))
-                .thenApply(added -> new CombinedOutcome(ImmutableList.copyOf(Iterables.concat(calls, added)), 0));
+        return session.coordinator().rows().flush().thenCompose(_ -> rest.completeStatement(session, calls));
+    }
+
+    private LoopFuture<WriteOutcome> enforceConstraints(Session session, List<ShardCall> calls) {
+        return enforcer.enforceOnCalls(session, calls).thenApply(new CombinedOutcome(calls, 0)::withCalls);
     }
 
     ShardCall createCall(byte[] parameters, boolean isPartial) {
@@ -378,20 +385,9 @@ public final class PreparedWrite implements BatchedWrite {
         return ShardCall.ofWrite(shardPlan, parameters, packedRows, isPartial, this::replanRemainingRows);
     }
 
-    /** Returns whether {@link #checkKeyChanges} predicts if a shard refuses the change of a shard key. */
-    boolean canCheckKeyChanges() {
-        return !mayChangeShardKey || firstKeyChange != null;
-    }
-
-    LoopFuture<Void> checkKeyChanges(Session session, Object[] parameters) {
-        return firstKeyChange == null
-                ? LoopFuture.DONE
-                : firstKeyChange.collectRows(session, parameters).thenAccept(rows -> {
-                    if (!rows.isEmpty()) {
-                        throw new SqlException(
-                                requireNonNull(command.keyChangeCheck()).error());
-                    }
-                });
+    /** Returns whether a shard may refuse a row because an upsert changes its shard key. */
+    boolean mayChangeShardKey() {
+        return mayChangeShardKey;
     }
 
     /** Returns whether a foreign key can make the outcome for one source row depend on another under its shard key. */

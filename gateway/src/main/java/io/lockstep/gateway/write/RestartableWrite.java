@@ -10,6 +10,7 @@ import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs and commits a statement that is its whole transaction, but takes several requests. A new leader or a schema change can end
@@ -22,14 +23,13 @@ final class RestartableWrite {
     private final long catalogVersion;
     private final Supplier<LoopFuture<WriteOutcome>> body;
     private final long initialProgress;
-    private final long startNanos;
+    private @Nullable Long firstConflictNanos;
 
     private RestartableWrite(Session session, long catalogVersion, Supplier<LoopFuture<WriteOutcome>> body) {
         this.session = session;
         this.catalogVersion = catalogVersion;
         this.body = body;
         initialProgress = session.progress();
-        startNanos = session.lane().loop().nowNanos();
     }
 
     /** {@code body} has been planned at {@code catalogVersion}. */
@@ -40,14 +40,18 @@ final class RestartableWrite {
 
     private LoopFuture<WriteOutcome> runAttempt() {
         return Futures.call(body)
-                .thenCompose(outcome -> session.coordinator().commitStatement().thenApply(_ -> outcome))
+                .thenCompose(outcome -> session.coordinator().rows().hasWrites()
+                        ? session.coordinator().commitStatement().thenApply(_ -> outcome)
+                        : LoopFuture.completedFuture(outcome))
                 .exceptionallyCompose(this::retry);
     }
 
     private LoopFuture<WriteOutcome> retry(Throwable failure) {
+        // A stale plan before any write has its own retries.
         if (!Futures.hasSqlState(failure, SqlState.SERIALIZATION_FAILURE)
-                || session.lane().loop().nowNanos() - startNanos
-                        > session.settings().waitTimeoutNanos()) {
+                || (Futures.isError(failure, ShardResult.STALE_PLAN) && session.progress() == initialProgress)
+                || session.coordinator().hasCommittedRows()
+                || !hasTimeToRetry()) {
             return LoopFuture.failedFuture(failure);
         }
         session.coordinator().abortStatement();
@@ -60,5 +64,13 @@ final class RestartableWrite {
             }
             return runAttempt();
         });
+    }
+
+    private boolean hasTimeToRetry() {
+        long nowNanos = session.lane().loop().nowNanos();
+        if (firstConflictNanos == null) {
+            firstConflictNanos = nowNanos;
+        }
+        return nowNanos - firstConflictNanos <= session.settings().waitTimeoutNanos();
     }
 }

@@ -7,7 +7,7 @@ import io.lockstep.storage.ByteKey;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
-/** Runs the {@linkplain PreparedWrite#ofFixedPlan parts of a write} to one table row by row, as one statement for its foreign keys. */
+/** Runs the {@linkplain PreparedWrite#ofPart parts of a write} to one table row by row, as one statement for its foreign keys. */
 final class RowCalls {
     private final Session session;
     private final PreparedWrite insert;

@@ -54,7 +54,7 @@ final class RowStreamWriter {
     private final Session session;
     private final SessionMemory.Allocation memory;
     private final PreparedWrite write;
-    private final Object[] statementParameters;
+
     private final byte[] parameters;
     private final @Nullable LockingWrite locking;
     private final SourceRow row;
@@ -88,7 +88,7 @@ final class RowStreamWriter {
         this.session = session;
         this.memory = session.connection().memory().createAllocation("the rows of a write");
         this.write = write;
-        this.statementParameters = statementParameters;
+
         this.parameters = parameters;
         boolean isPerKey = session.settings().isPerKey();
         // A batch cannot reference a row of a later one.
@@ -99,7 +99,7 @@ final class RowStreamWriter {
         this.globalUpsert = upsert == null ? null : upsert.start(session);
         boolean defersKeys = !isSingleStatement && write.deferKeys(session);
         this.allowsBulk = (isHiddenLoad || (isPerKey && isSingleStatement))
-                && !write.hasGlobalConstraints()
+                && !write.needsResults()
                 && !defersKeys
                 && !write.returnsRows()
                 && session.transaction().isolation().allowsSeveralKeys();
@@ -114,6 +114,16 @@ final class RowStreamWriter {
     LoopFuture<WriteOutcome> writeAll(RowSource source) {
         LoopShare loopShare = new LoopShare(session);
         return RowSources.forEachPage(session, source, rows -> addPage(new RowPage(rows, false), loopShare))
+                .thenCompose(_ -> finish())
+                .exceptionallyCompose(this::abort);
+    }
+
+    LoopFuture<WriteOutcome> writePackedRows(Iterable<byte[]> rows) {
+        LoopShare loopShare = new LoopShare(session);
+        return Futures.forEach(rows, packed -> {
+                    startRow().writeBytes(packed);
+                    return finishRow().thenCompose(_ -> loopShare.finishStep(UNITS_PER_ROW));
+                })
                 .thenCompose(_ -> finish())
                 .exceptionallyCompose(this::abort);
     }
@@ -138,7 +148,7 @@ final class RowStreamWriter {
         if (bulk == null) {
             // If only the shards can find a refused change of a key, one transaction makes that refusal precede every
             // commit.
-            return canStartBulkWrite() && buffer.size() >= maxBufferedRows && write.canCheckKeyChanges()
+            return canStartBulkWrite() && buffer.size() >= maxBufferedRows && !write.mayChangeShardKey()
                     ? startBulkWrite().thenCompose(_ -> finish())
                     : finishInTransaction();
         }
@@ -195,7 +205,7 @@ final class RowStreamWriter {
                 sizeBytes));
         bufferedBytes += sizeBytes;
         row.releaseFields();
-        boolean defersBulkWrite = canStartBulkWrite() && (keepsKeysWhole || !write.canCheckKeyChanges());
+        boolean defersBulkWrite = canStartBulkWrite() && (keepsKeysWhole || write.mayChangeShardKey());
         if (bufferedBytes < BUFFER_BYTES
                 && (buffer.size() < maxBufferedRows * (calls.isEmpty() ? 1 : LATER_BUFFER_FACTOR) || defersBulkWrite)) {
             return LoopFuture.DONE;
@@ -216,10 +226,7 @@ final class RowStreamWriter {
         if (locking != null) {
             locking.releaseSearchedKeys();
         }
-        return write.checkKeyChanges(session, statementParameters).thenCompose(_ -> moveBufferToBulkWriter());
-    }
 
-    private LoopFuture<Void> moveBufferToBulkWriter() {
         session.recordProgress();
         BulkWriter bulk = new BulkWriter(session, write, parameters);
         bulkWriter = bulk;
@@ -239,13 +246,10 @@ final class RowStreamWriter {
     }
 
     private LoopFuture<WriteOutcome> finishInTransaction() {
-        return finishCalls()
-                .thenCompose(_ -> write.hasGlobalConstraints()
-                        ? write.enforceConstraints(session, calls)
-                        : LoopFuture.completedFuture(new CombinedOutcome(calls, 0)));
+        return enqueueLastCalls().thenCompose(_ -> write.finishCalls(session, calls));
     }
 
-    private LoopFuture<Void> finishCalls() {
+    private LoopFuture<Void> enqueueLastCalls() {
         if (!mayHaveParentInOtherPart()) {
             enqueueBuffer(true);
             closeStatement();

@@ -1,86 +1,109 @@
 package io.lockstep.gateway.write;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
-import com.google.common.primitives.Bytes;
-import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.gateway.transaction.WriteOutcome;
+import io.lockstep.pgwire.PackedParameters;
 import io.lockstep.protocol.shard.ReportedChange;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.packed.MeteredRows;
+import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.storage.PackedRows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
-/** Runs an UPDATE that assigns the shard key as a DELETE that returns the updated rows, and an INSERT of each. */
+/** Runs an UPDATE that assigns the shard key as a DELETE that returns the updated rows, and an INSERT of those. */
 final class ShardKeyUpdate {
     private final PreparedWrite delete;
     private final PreparedWrite insert;
 
-    /** Prepares {@code update}, whose expressions read {@code parameterCount} parameters. */
-    ShardKeyUpdate(Catalog catalog, WritePlan.Update update, int parameterCount) {
-        Table table = catalog.getTable(update.tableId());
-        List<Expression> updatedRow = new ArrayList<>(Plans.getColumnReferences(Plans.scanTable(table)));
-        List<Expression> values = new ArrayList<>();
-        for (Expression column : updatedRow) {
-            values.add(new Expression.Parameter(parameterCount + values.size(), column.type()));
-        }
-        update.assignments().forEach(assignment -> updatedRow.set(assignment.column(), assignment.value()));
-        delete = PreparedWrite.ofFixedPlan(
+    /** The arguments are those of the {@link PreparedWrite} of the UPDATE. */
+    ShardKeyUpdate(
+            Catalog catalog, Command.Write command, int parameterCount, Function<Catalog, Command.Write> rebinder) {
+        delete = new PreparedWrite(
                 catalog,
-                new WritePlan.Delete(table.id(), update.shardKey(), update.filter(), updatedRow, /* isMove= */ true));
-        insert = PreparedWrite.ofFixedPlan(
+                planDelete(catalog, command),
+                parameterCount,
+                newCatalog -> planDelete(newCatalog, rebinder.apply(newCatalog)),
+                this::insertRows);
+        Table table = catalog.getTable(command.plan().tableId());
+        List<Expression> values = IntStream.range(0, table.columns().size())
+                .<Expression>mapToObj(column -> new Expression.Parameter(
+                        column, table.columns().get(column).type()))
+                .toList();
+        List<Expression> parameters = listReturningParameters(command.plan());
+        List<Expression> returning = Plans.mapAll(
+                command.plan().returning(),
+                root -> Expressions.rewrite(
+                        root,
+                        node -> node instanceof Expression.Parameter
+                                ? new Expression.Parameter(values.size() + parameters.indexOf(node), node.type())
+                                : node));
+        insert = PreparedWrite.ofPart(
                 catalog,
-                new WritePlan.Insert(
-                        table.id(), values.get(table.getShardKeyColumn()), values, null, update.returning()));
+                new WritePlan.Insert(table.id(), values.get(table.getShardKeyColumn()), values, null, returning));
     }
 
-    LoopFuture<WriteOutcome> execute(Session session, byte[] parameters) {
-        session.recordProgress();
-        ShardCall deleteCall = delete.createCall(parameters, /* isPartial= */ false);
-        return delete.computeShardKey(session, parameters)
-                .thenCompose(sourceKey -> {
-                    session.transaction().enqueue(sourceKey, deleteCall);
-                    return session.coordinator().rows().flush();
-                })
-                .thenCompose(_ -> insertRows(session, parameters, deleteCall));
+    LoopFuture<WriteOutcome> execute(Session session, PackedParameters parameters) {
+        return delete.executeOnce(session, parameters);
     }
 
-    private LoopFuture<WriteOutcome> insertRows(Session session, byte[] parameters, ShardCall deleteCall) {
-        List<byte[]> updatedRows = PackedRows.splitLazily(deleteCall.getResult().packedRows())
-                .subList(0, Math.toIntExact(deleteCall.countRows()));
-        List<ShardCall> calls = new ArrayList<>();
-        RowCalls statement = new RowCalls(session, insert);
-        return Futures.forEach(
-                        updatedRows,
-                        row -> statement
-                                .enqueueRow(insert, Bytes.concat(parameters, row))
-                                .thenAccept(calls::add))
-                .thenCompose(_ -> statement.finishStatement())
-                .thenCompose(_ -> {
-                    // The deletions, with the updated rows as their after images, say all that the insertions report.
-                    calls.forEach(ShardCall::takeReportedRows);
-                    return delete.enforcer()
-                            .enforceOnCalls(
-                                    session,
-                                    List.of(deleteCall),
-                                    deletions -> Streams.zip(
-                                                    deletions.stream(),
-                                                    updatedRows.stream(),
-                                                    (deletion, row) -> new ReportedChange(
-                                                            deletion.tableId(),
-                                                            deletion.before(),
-                                                            MeteredRows.decodeRow(row, 0, row.length)))
-                                            .toList());
-                })
-                .thenApply(added -> new CombinedOutcome(ImmutableList.copyOf(Iterables.concat(calls, added)), 0));
+    /** Its rows are those of the table, followed by the parameters that the RETURNING list reads. */
+    private static Command.Write planDelete(Catalog catalog, Command.Write command) {
+        WritePlan.Update update = (WritePlan.Update) command.plan();
+        List<Expression> row =
+                new ArrayList<>(Plans.getColumnReferences(Plans.scanTable(catalog.getTable(update.tableId()))));
+        update.assignments().forEach(assignment -> row.set(assignment.column(), assignment.value()));
+        row.addAll(listReturningParameters(update));
+        return new Command.Write(
+                new WritePlan.Delete(update.tableId(), update.shardKey(), update.filter(), row, /* isMove= */ true),
+                command.source(),
+                command.computedParameters(),
+                command.lockKeys());
+    }
+
+    private static List<Expression> listReturningParameters(WritePlan plan) {
+        List<Expression> nodes = new ArrayList<>();
+        plan.returning().forEach(root -> Expressions.forEachNode(root, nodes::add));
+        return nodes.stream()
+                .filter(Expression.Parameter.class::isInstance)
+                .distinct()
+                .toList();
+    }
+
+    private LoopFuture<WriteOutcome> insertRows(Session session, List<ShardCall> deleteCalls) {
+        Iterable<byte[]> updatedRows = Iterables.concat(Lists.transform(
+                deleteCalls,
+                call -> PackedRows.splitLazily(call.getResult().packedRows())
+                        .subList(0, Math.toIntExact(call.countRows()))));
+        RowStreamWriter writer =
+                new RowStreamWriter(session, insert, new Object[0], new byte[0], null, /* isSingleStatement= */ false);
+        return writer.writePackedRows(updatedRows)
+                .thenCompose(outcome -> delete.enforcer()
+                        // The deletions, with the updated rows as their after images, say all that the insertions
+                        // report.
+                        .enforceOnCalls(
+                                session,
+                                deleteCalls,
+                                deletions -> Streams.zip(
+                                                deletions.stream(),
+                                                Streams.stream(updatedRows),
+                                                (deletion, row) -> new ReportedChange(
+                                                        deletion.tableId(),
+                                                        deletion.before(),
+                                                        MeteredRows.decodeRow(row, 0, row.length)))
+                                        .toList())
+                        .thenApply(((CombinedOutcome) outcome)::withCalls));
     }
 }

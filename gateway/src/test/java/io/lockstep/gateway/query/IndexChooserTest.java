@@ -35,14 +35,14 @@ class IndexChooserTest {
         var cache = new ScanCache(plan);
         ScanQuery query = requireNonNull(cache.matchScan(plan));
         var cluster = new MutableClusterView(createMetadata(1, Map.of(1L, createIndex(1, 0))), CUT);
-        var chooser = new IndexChooser(cluster, cache, IndexAccess.CURRENT_CUT);
+        var chooser = new IndexChooser(cluster, cluster.metadata().catalog(), cache, IndexAccess.CURRENT_CUT);
         IndexAccess unordered = requireNonNull(chooser.chooseIndex(query));
         assertThat(unordered.computesOutputs()).isFalse();
 
         cluster.publishMetadata(createMetadata(2, Map.of(1L, createIndex(1, 0), 2L, createIndex(2, 1))));
 
         assertThat(chooser.chooseIndex(query)).isSameAs(unordered);
-        var nextChooser = new IndexChooser(cluster, cache, IndexAccess.CURRENT_CUT);
+        var nextChooser = new IndexChooser(cluster, cluster.metadata().catalog(), cache, IndexAccess.CURRENT_CUT);
         assertThat(requireNonNull(nextChooser.chooseIndex(query)).computesOutputs())
                 .isTrue();
     }

@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** The substitutes for a shard key value under which a {@link ConstraintPlan} runs. No SQL value has such an encoding. */
 public final class ConstraintKeys {
@@ -14,9 +13,9 @@ public final class ConstraintKeys {
 
     private ConstraintKeys() {}
 
-    /** Returns the key that locks and places the entry of a global index for {@code values}. Stored entries depend on it. */
-    public static ByteKey forIndexEntry(@Nullable Object[] values) {
-        return createKey(KeyCodec.hash(KeyCodec.encode(values)));
+    /** Returns the key that locks and places the entry of a global index with {@code encodedKeys}. Stored entries depend on it. */
+    public static ByteKey forIndexEntry(byte[] encodedKeys) {
+        return createKey(KeyCodec.hash(encodedKeys));
     }
 
     /** Returns one key of each shard. */

@@ -71,6 +71,7 @@ public sealed interface ShardMessage extends Message {
      * {@code (term, index)}.
      *
      * @param committedPrepares see {@link Cut#getCommittedPrepares}
+     * @param storageId that of a table or, negated, of the table whose index entries to read with {@link Access#ONE_KEY}
      * @param maxBytes the page ends after about this many bytes of stored rows
      * @param fragment the encoded {@link ScanFragment} to compute from the rows, or null to return them as they are stored
      * @param maxRowBytes the page ends before a wider stored row, and fails with 53200 if that would be its first

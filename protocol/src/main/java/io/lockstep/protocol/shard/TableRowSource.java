@@ -63,12 +63,38 @@ final class TableRowSource implements RowSource {
             AccessPath path,
             @Nullable ScanFragment fragment,
             PackedRows.RowDecoder<Object[]> decoder) {
+        this(
+                scans,
+                table.storageId(),
+                path.hasWholeKeys()
+                        ? ScanRequest.Access.ONE_KEY
+                        : path.isBackward() ? ScanRequest.Access.BACKWARD : ScanRequest.Access.FORWARD,
+                fragment,
+                decoder);
+        int shardCount = scans.cut().shardCount();
+        for (KeyRange range : new KeyRangeEvaluator(path).evaluate(scans.context())) {
+            IntStream shardIds = range.partitionKey() == null
+                    ? IntStream.range(0, shardCount)
+                    : IntStream.of(KeyCodec.partitionOfValue(range.partitionKey(), shardCount));
+            shardIds.filter(scans.shardFilter()).forEach(shardId -> idleCursors.add(new Cursor(shardId, range)));
+        }
+    }
+
+    /** Creates a source of the single keys that {@link #addKey} adds before the first fetch. See {@link ScanRequest#storageId}. */
+    TableRowSource(TableScans scans, long storageId, PackedRows.RowDecoder<Object[]> decoder) {
+        this(scans, storageId, ScanRequest.Access.ONE_KEY, null, decoder);
+    }
+
+    private TableRowSource(
+            TableScans scans,
+            long storageId,
+            ScanRequest.Access access,
+            @Nullable ScanFragment fragment,
+            PackedRows.RowDecoder<Object[]> decoder) {
         this.scans = scans;
         this.pageMemory = scans.memory().pages().createReservation();
-        this.storageId = table.storageId();
-        this.access = path.hasWholeKeys()
-                ? ScanRequest.Access.ONE_KEY
-                : path.isBackward() ? ScanRequest.Access.BACKWARD : ScanRequest.Access.FORWARD;
+        this.storageId = storageId;
+        this.access = access;
         this.fragment = fragment == null ? null : fragment.encode();
         this.decoder = decoder;
         this.rowLimitPerRange = fragment != null && fragment.reduction() instanceof ScanFragment.FirstRows first
@@ -78,13 +104,12 @@ final class TableRowSource implements RowSource {
         this.freeSlotCount = this.fragment != null && this.fragment.length > MAX_SMALL_FRAGMENT_BYTES
                 ? 1
                 : scans.prefetch().pageCount() * SMALL_PAGES_PER_FULL_PAGE;
-        int shardCount = scans.cut().shardCount();
-        for (KeyRange range : new KeyRangeEvaluator(path).evaluate(scans.context())) {
-            IntStream shardIds = range.partitionKey() == null
-                    ? IntStream.range(0, shardCount)
-                    : IntStream.of(KeyCodec.partitionOfValue(range.partitionKey(), shardCount));
-            shardIds.filter(scans.shardFilter()).forEach(shardId -> idleCursors.add(new Cursor(shardId, range)));
-        }
+    }
+
+    void addKey(byte[] shardKey, byte[] key) {
+        idleCursors.add(new Cursor(
+                KeyCodec.partitionOf(shardKey, scans.cut().shardCount()),
+                new KeyRange(null, key, KeyCodec.getSuccessor(key))));
     }
 
     @Override

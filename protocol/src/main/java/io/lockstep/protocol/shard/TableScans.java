@@ -12,6 +12,7 @@ import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.expression.RowCountClause;
 import io.lockstep.sql.function.PortableContext;
 import io.lockstep.sql.plan.AccessPath;
+import io.lockstep.sql.plan.GlobalIndexLookup;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.ScanFragment;
 import io.lockstep.sql.plan.ScanQuery;
@@ -66,11 +67,7 @@ public record TableScans(
         Table table = getTable(query);
         AccessPath path = query.getAccessPath(table.getPrimaryKeyOrder());
         List<Integer> columns = listReferencedColumns(query);
-        Object[] missingValues = table.columns().stream()
-                .limit(columns.isEmpty() ? 0 : columns.getLast() + 1)
-                .map(TableColumn::missingValue)
-                .toArray();
-        ColumnDecoder decoder = new ColumnDecoder(columns, missingValues);
+        ColumnDecoder decoder = createDecoder(table, columns);
         if (path.hasWholeKeys() || Expressions.isVolatile(path.residual())) {
             return new TableRowSource(this, table, path, null, decoder::decodeRow);
         }
@@ -82,6 +79,21 @@ public record TableScans(
                 : new ScanFragment.FirstRows(columns, path.needsSort() ? Long.MAX_VALUE : rowLimit);
         return new TableRowSource(
                 this, table, path, ScanFragment.create(table, path.residual(), reduction, context), decoder::decodeRow);
+    }
+
+    /** Like {@link #openScan}, through an index that has all its entries at the cut. */
+    public RowSource openLookup(ScanQuery query, GlobalIndexLookup lookup) {
+        Table table = getTable(query);
+        return new IndexLookupSource(
+                this, table, lookup, createDecoder(table, listReferencedColumns(query))::decodeRow);
+    }
+
+    private static ColumnDecoder createDecoder(Table table, List<Integer> columns) {
+        Object[] missingValues = table.columns().stream()
+                .limit(columns.isEmpty() ? 0 : columns.getLast() + 1)
+                .map(TableColumn::missingValue)
+                .toArray();
+        return new ColumnDecoder(columns, missingValues);
     }
 
     /** Opens all rows with {@code storageId}, each as one value with its stored bytes. They need no table definition. */

@@ -72,7 +72,7 @@ final class PageReader {
     }
 
     static boolean isTableDropped(StateSnapshot snapshot, ScanRequest request) {
-        return snapshot.get(StorageKeys.forDroppedTable(request.shardId(), request.storageId())) != null;
+        return snapshot.get(StorageKeys.forDroppedTable(request.shardId(), Math.abs(request.storageId()))) != null;
     }
 
     Message readPage() {
@@ -177,7 +177,9 @@ final class PageReader {
     }
 
     private byte[] toStorageKey(byte[] primaryKey) {
-        return StorageKeys.forRow(request.shardId(), request.storageId(), primaryKey);
+        return request.storageId() < 0
+                ? StorageKeys.forIndexEntry(request.shardId(), -request.storageId(), primaryKey)
+                : StorageKeys.forRow(request.shardId(), request.storageId(), primaryKey);
     }
 
     private byte @Nullable [] getNextKey() {

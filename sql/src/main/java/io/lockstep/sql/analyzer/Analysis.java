@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What all binders of one statement share. */
@@ -163,7 +164,10 @@ final class Analysis {
         return treatsParametersAsLiterals
                 && relations.listRequiredGrants().stream()
                         .filter(grant -> grant.operation() == Grant.Operation.SELECT)
-                        .flatMap(grant -> catalog.getIndexes(grant.relationId()).stream())
+                        .flatMap(grant -> Stream.concat(
+                                catalog.getIndexes(grant.relationId()).stream(),
+                                Stream.ofNullable(catalog.findTable(grant.relationId()))
+                                        .flatMap(table -> table.localIndexes().stream())))
                         .flatMap(index -> index.listComputations().stream())
                         .noneMatch(root -> Expressions.anyMatch(
                                 root,

@@ -10,13 +10,11 @@ import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Optimizer;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
-import io.lockstep.sql.plan.ShardKeyChange;
 import io.lockstep.sql.plan.ShardKeyFilter;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.syntax.FromItem;
 import io.lockstep.sql.syntax.Statement;
 import io.lockstep.sql.syntax.Term;
-import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -115,10 +113,7 @@ final class ModificationBinder {
         return WriteTarget.createCommand(needsGatewayPerRow ? planPerRow(filter) : planPerShardKey(filter), returning);
     }
 
-    /**
-     * A plan that finds its rows one by one cannot move
-     * them to another shard key value. For many rows, it would also become a bulk write, which commits in parts.
-     */
+    /** For many rows, a plan that finds them one by one would become a bulk write, which commits in parts. */
     private boolean selectsBranchesOnGateway() {
         return table.primaryKey().stream().allMatch(this::isFixedByFilter)
                 && assignments.stream()
@@ -236,26 +231,7 @@ final class ModificationBinder {
                 plan,
                 Optimizer.optimizeQuery(new Plan.Project(rows, hoister.getHoistedExpressions())),
                 List.of(),
-                createKeyChangeCheck(plan));
-    }
-
-    private Command.@Nullable RowCheck createKeyChangeCheck(WritePlan plan) {
-        if (!plan.mayChangeColumns(table, List.of(table.getShardKeyColumn()))) {
-            return null;
-        }
-        List<Expression> changes = assignments.stream()
-                .filter(assignment -> assignment.column() == table.getShardKeyColumn())
-                .map(assignment -> analysis.getFactory()
-                        .createOperator(
-                                "<>", Plans.getColumnReferences(input).get(assignment.column()), assignment.value()))
-                .toList();
-        // No filter is pushed through a limit, so the new values are evaluated only for matching rows.
-        Plan matches = new Plan.Limit(
-                new Plan.Filter(input, where), new Expression.Literal(Long.MAX_VALUE, SqlType.BIGINT), null);
-        Plan violations = new Plan.Project(new Plan.Filter(matches, new Expression.Or(changes)), List.of());
-        return Expressions.callsVolatileFunction(violations)
-                ? null
-                : new Command.RowCheck(Optimizer.optimize(violations), ShardKeyChange.ERROR);
+                null);
     }
 
     /** Plans the change of the rows whose primary key starts with {@code keyValues} and that satisfy the hoisted {@code residual}. */

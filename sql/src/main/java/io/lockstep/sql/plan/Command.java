@@ -5,7 +5,6 @@ import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.plan.WritePlan.Lock;
-import io.lockstep.sql.type.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,23 +34,14 @@ public sealed interface Command
      * @param source the rows of a multi-row INSERT, or the shard key values of an UPDATE or DELETE without a single one
      * @param computedParameters what only the gateway can evaluate (sequences, session functions, subqueries, a random
      *     shard key), over the parameters before them. If there is a source, it evaluates the subqueries instead
-     * @param keyChangeCheck finds the rows whose shard key the statement would change, if a query can
+     *
      * @param lockKeys the shard key values to lock before {@code source} and {@code computedParameters} run
      */
     record Write(
             WritePlan plan,
             @Nullable Plan source,
             List<Expression> computedParameters,
-            @Nullable RowCheck keyChangeCheck,
-            @Nullable LockKeys lockKeys)
-            implements Command {
-        public Write(
-                WritePlan plan,
-                @Nullable Plan source,
-                List<Expression> computedParameters,
-                @Nullable RowCheck keyChangeCheck) {
-            this(plan, source, computedParameters, keyChangeCheck, null);
-        }
+            @Nullable LockKeys lockKeys) implements Command {
 
         /** Returns a plan that contains the source and the computed parameters. */
         public Plan combineReads() {
@@ -59,7 +49,7 @@ public sealed interface Command
         }
 
         public Write withLockKeys(@Nullable LockKeys keys) {
-            return new Write(plan, source, computedParameters, keyChangeCheck, keys);
+            return new Write(plan, source, computedParameters, keys);
         }
     }
 
@@ -100,11 +90,7 @@ public sealed interface Command
     record Ddl(@Nullable CatalogChange change, List<String> notices, List<RowCheck> rowChecks) implements Command {}
 
     /** Fails with {@code error} if {@code violations} returns a row. */
-    record RowCheck(Plan violations, SqlError error) {
-        public Plan planFirstViolation() {
-            return new Plan.Limit(violations, new Expression.Literal(1L, SqlType.BIGINT), null);
-        }
-    }
+    record RowCheck(Plan violations, SqlError error) {}
 
     record RefreshView(int viewId) implements Command {}
 

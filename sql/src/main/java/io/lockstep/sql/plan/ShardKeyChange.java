@@ -6,8 +6,7 @@ import io.lockstep.sql.SqlException;
 /** The error for a write that would move a row to another shard key value within one shard transaction. */
 public final class ShardKeyChange {
     public static final SqlError ERROR = SqlException.createSecondShardKeyError()
-            .withHint("To change a shard key, use UPDATE ... WHERE key = value, with a lockstep.atomicity other than"
-                    + " 'single_key'. Otherwise insert the new row and delete the old one.")
+            .withHint("To change a shard key, use UPDATE, with a lockstep.atomicity other than 'single_key'.")
             .error();
 
     private ShardKeyChange() {}

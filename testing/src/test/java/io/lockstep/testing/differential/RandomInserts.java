@@ -1,6 +1,7 @@
 package io.lockstep.testing.differential;
 
 import com.google.common.collect.Lists;
+import io.lockstep.sql.SqlState;
 import io.lockstep.testing.differential.Outcome.Row;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -179,7 +180,7 @@ final class RandomInserts {
             };
             assignments.add(column.sql() + " = " + value);
         }
-        refusals = context.listRefusals(assigned, false);
+        refusals = assigned.contains(table.getShardKey()) ? Set.of(SqlState.INVALID_TRANSACTION_STATE) : Set.of();
         assignsKey = !Collections.disjoint(assigned, table.getKeyColumns());
         return " ON CONFLICT" + target + " DO UPDATE SET " + assignments
                 + (choices.drawBoolean(0.3) ? " WHERE " + expressions.drawPredicate() : "");

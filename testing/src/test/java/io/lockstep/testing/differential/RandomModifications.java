@@ -3,6 +3,7 @@ package io.lockstep.testing.differential;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Draws one UPDATE or DELETE whose effect does not depend on the order in which it visits rows. */
@@ -15,7 +16,6 @@ final class RandomModifications {
     private final List<String> conjuncts = new ArrayList<>();
     private final List<TypedSql> readableColumns;
     private final boolean selectsOneRow;
-    private boolean hasCorrelatedSubquery;
 
     RandomModifications(StatementContext context) {
         this.context = context;
@@ -60,8 +60,7 @@ final class RandomModifications {
         var write = new RandomStatement.Write(
                 table,
                 conditions.getNamedShardKeys(),
-                context.listRefusals(
-                        assigned, context.shape().fixesShardKey() && join == null && !hasCorrelatedSubquery),
+                Set.of(),
                 false,
                 context.schema()
                         .hasGlobalConstraints(
@@ -99,7 +98,6 @@ final class RandomModifications {
         }
         if (choices.drawBoolean(form == StatementForm.UPDATE_SUBQUERY ? 0.4 : 0.08)) {
             conjuncts.add(conditions.drawSubqueryCondition(context.drawRelation(), unassigned));
-            hasCorrelatedSubquery = conjuncts.getLast().contains("EXISTS");
         }
     }
 
@@ -115,7 +113,7 @@ final class RandomModifications {
         }
         if (form == StatementForm.UPDATE_SUBQUERY) {
             boolean isCorrelated = choices.drawBoolean(0.5);
-            hasCorrelatedSubquery |= isCorrelated;
+
             return context.drawScalarSubquery(
                     column.type(), isCorrelated ? conditions.qualifyColumns(unassigned) : List.of());
         }

@@ -1,9 +1,7 @@
 package io.lockstep.testing.differential;
 
-import io.lockstep.sql.SqlState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -19,17 +17,6 @@ record StatementContext(StatementShape shape, Choices choices, RandomValues valu
 
     Relation drawRelation() {
         return choices.drawElement(shape.readsViews() && choices.drawBoolean(0.25) ? schema.views() : schema.tables());
-    }
-
-    /**
-     * Returns the SQLSTATEs with which docs/transactions.md refuses a change of {@code assignedColumns}.
-     *
-     * @param canMoveRows whether the statement has a form that may change a shard key
-     */
-    Set<String> listRefusals(List<TypedSql> assignedColumns, boolean canMoveRows) {
-        return assignedColumns.contains(table.getShardKey()) && !canMoveRows
-                ? Set.of(SqlState.INVALID_TRANSACTION_STATE)
-                : Set.of();
     }
 
     /** Returns a parameter to assign to {@code column}. */

@@ -139,10 +139,10 @@ class StatementBoundaryIT extends TwoSessionFixture {
     void refusedKeyChangeCommitsNothing(int keyCount) throws SQLException {
         String insert = "INSERT INTO cells SELECT k, 1 FROM generate_series(1, " + keyCount + ") k";
         first.execute(SET_PER_KEY, insert);
-        first.assertFails("25000", "UPDATE cells SET k = 1, v = v + 1");
-        first.assertFails("25000", "UPDATE cells SET k = CASE k WHEN 2 THEN 0 ELSE k END, v = v + 1");
+        first.assertFails("23505", "UPDATE cells SET k = 1, v = v + 1");
+        first.assertFails("23505", "UPDATE cells SET k = CASE k WHEN 2 THEN 1 ELSE k END, v = v + 1");
         first.assertFails(
-                "25000", "UPDATE cells SET k = CASE WHEN k = 2 AND random() < 1 THEN 0 ELSE k END, v = v + 1");
+                "23505", "UPDATE cells SET k = CASE WHEN k = 2 AND random() < 1 THEN 1 ELSE k END, v = v + 1");
         first.assertFails("25000", insert + " ON CONFLICT (k, s) DO UPDATE SET k = greatest(cells.k, 2), v = 1");
         assertThat(first.query("SELECT sum(v) FROM cells")).isEqualTo("0");
         assertThat(executeUpdate("UPDATE cells SET k = abs(k), v = 1")).isEqualTo(keyCount);

@@ -2,10 +2,12 @@ package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Unique indexes and foreign keys across shard key values, in fixed sequences of statements. The results are PostgreSQL's. */
 class GlobalConstraintSimulationTest extends ScriptedSimulationBase {
@@ -77,6 +79,34 @@ class GlobalConstraintSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void queryFindsItsRowThroughAUniqueIndex() {
+        ScriptedSession session = startCluster();
+        ScriptedSession reader = openSession(1);
+        session.execute(
+                USERS,
+                "CREATE UNIQUE INDEX names ON users (upper(email)) WHERE visits > 0",
+                "INSERT INTO users SELECT g, 'a' || g, g % 2 FROM generate_series(1, 100) g");
+        String sql = "SELECT id FROM users WHERE email IN ('a3', 'a4', 'b') ORDER BY id";
+        assertThat(session.execute("EXPLAIN " + sql)).contains("users_email_key");
+        assertThat(session.execute("EXPLAIN SELECT id FROM users WHERE upper(email) = 'A3' AND visits > 0"))
+                .contains("names");
+        assertThat(session.execute("SELECT count(*) FROM users WHERE upper(email) = 'A3' AND visits > 0"))
+                .isEqualTo("1");
+        assertThat(session.execute("SELECT id FROM users WHERE upper(email) = 'A4'"))
+                .isEqualTo("4");
+        assertThat(reader.execute("BEGIN READ ONLY", sql)).isEqualTo("3;4");
+
+        session.execute(
+                "BEGIN",
+                "UPDATE users SET email = 'c' WHERE email = 'a3'",
+                "UPDATE users SET email = 'b' WHERE id = 9");
+        assertThat(session.execute(sql)).isEqualTo("4;9");
+        session.execute("COMMIT");
+        assertThat(session.execute(sql)).isEqualTo("4;9");
+        assertThat(reader.execute(sql)).isEqualTo("3;4");
+    }
+
+    @Test
     void secondClaimWaitsForTheFirstTransaction() {
         ScriptedSession first = startCluster();
         ScriptedSession second = openSession(1);
@@ -140,6 +170,49 @@ class GlobalConstraintSimulationTest extends ScriptedSimulationBase {
 
         session.execute("DELETE FROM parents WHERE id = 20", "INSERT INTO lines VALUES (3, 1, 1)");
         assertThat(session.execute("SELECT id FROM notes WHERE parent IS NULL")).isEqualTo("5");
+    }
+
+    @Test
+    void anyUpdateCanChangeShardKeys() {
+        ScriptedSession session = startCluster();
+        session.execute(PARENTS, createChildren("ON UPDATE CASCADE"), "INSERT INTO children VALUES (11, 1), (12, 2)");
+
+        session.execute("UPDATE parents SET id = id + 100 WHERE id > 0");
+        assertThat(
+                        session.execute(
+                                "UPDATE parents p SET id = c.id FROM children c WHERE c.parent = p.id AND c.id = 12 RETURNING p.id, c.parent"))
+                .isEqualTo("12,102");
+        assertThat(session.execute("SELECT * FROM children ORDER BY id")).isEqualTo("11,101;12,12");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void formerLeaderForgetsAParentThatWasDeletedMeanwhile(boolean missesTheEntries) {
+        ScriptedSession session = startClusterWithGateway();
+        session.execute(PARENTS, createChildren(""));
+        runForSeconds(5);
+        session.execute("INSERT INTO children SELECT g, 1 FROM generate_series(1, 30) g", "DELETE FROM children");
+        simulation.network().partition(List.of(0), cluster.nodeIds());
+        runForSeconds(5);
+        session.execute("DELETE FROM parents WHERE id = 1");
+        if (missesTheEntries) {
+            // The other replicas drop their logs, so node 0 needs snapshots.
+            session.execute("CREATE TABLE filler (id int PRIMARY KEY, payload text)");
+            for (int round = 0; round < 200; round++) {
+                session.execute(
+                        "INSERT INTO filler SELECT g, repeat('%03d', 3000) FROM generate_series(1, 12) g ON CONFLICT (id) DO UPDATE SET payload = excluded.payload"
+                                .formatted(round));
+                runForSeconds(1);
+            }
+        }
+        simulation.network().heal();
+        cluster.waitUntil(
+                Duration.ofMinutes(10),
+                () -> session.queryInt("SELECT count(*) FROM lockstep.shards WHERE leader_node_id = 0") > 0
+                        ? ""
+                        : "node 0 leads no shard");
+
+        assertAllShardsRefuse(session, 1);
     }
 
     @Test

@@ -111,7 +111,7 @@ final class ConstraintWorkload extends Workload {
 
     /** A value must be refused exactly if one row has it. */
     private void checkEntry(String columns, String values, String condition) {
-        int rowCount = cluster.executeWithRetries("SELECT id FROM members WHERE " + condition)
+        int rowCount = cluster.executeWithRetries("SELECT id FROM members WHERE (" + condition + ") IS TRUE")
                 .size();
         cluster.waitUntil(SimulatedCluster.RECOVERY_TIMEOUT, () -> {
             Response response = cluster.executeAndWait(
@@ -191,7 +191,9 @@ final class ConstraintWorkload extends Workload {
         return switch (random.nextInt(8)) {
             case 0, 1 -> "DELETE FROM parents WHERE id = " + drawParentId();
             case 2 -> "DELETE FROM parents WHERE id BETWEEN %d AND %d".formatted(drawParentId(), drawParentId());
-            case 3 -> "UPDATE parents SET id = %d WHERE id = %d".formatted(++lastParentId, drawParentId());
+            case 3 ->
+                "UPDATE parents SET id = %d WHERE id%s = %d"
+                        .formatted(++lastParentId, random.nextBoolean() ? "" : " + 0", drawParentId());
             case 4 -> "INSERT INTO parents VALUES (%d) ON CONFLICT DO NOTHING".formatted(drawParentId());
             default -> "INSERT INTO parents VALUES (%d)".formatted(++lastParentId);
         };
@@ -289,6 +291,12 @@ final class ConstraintWorkload extends Workload {
             missingIds.removeAll(parentIds);
             checks.checkEqual(ConstraintCheck.NO_ORPHAN, "the missing parents of " + table, missingIds, List.of());
         }
+        int code = drawValue();
+        checks.checkEqual(
+                ConstraintCheck.EXACT_ENTRIES,
+                "the look-up of code " + code,
+                query.apply("SELECT id FROM members WHERE code = " + code),
+                query.apply("SELECT id FROM members WHERE code + 0 = " + code));
         for (String sql : List.of("SELECT code FROM members", "SELECT lower(name) FROM members WHERE is_active")) {
             List<String> values = query.apply(sql);
             checks.checkCondition(
