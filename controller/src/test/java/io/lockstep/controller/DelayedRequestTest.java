@@ -108,6 +108,6 @@ class DelayedRequestTest {
     }
 
     private Result<Long> startOpenFeed() {
-        return cluster.startCall(SENDER_ID, client -> client.openChangeFeed(1, table.id(), -1));
+        return cluster.startCall(SENDER_ID, client -> client.openChangeFeed(1, List.of(table.id()), -1));
     }
 }

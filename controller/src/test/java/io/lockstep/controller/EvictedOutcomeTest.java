@@ -1,5 +1,6 @@
 package io.lockstep.controller;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.controller.ControllerCluster.Result;
@@ -44,7 +45,7 @@ class EvictedOutcomeTest {
     @Test
     void lockAndFeedWithEvictedOutcomesAreReleased() {
         Result<Boolean> lock = cluster.startCall(SENDER_ID, client -> client.tryLock(1, "key", false));
-        cluster.startCall(SENDER_ID, client -> client.openChangeFeed(1, table.id(), -1));
+        cluster.startCall(SENDER_ID, client -> client.openChangeFeed(1, List.of(table.id()), -1));
         loseOutcomeAfter(() -> !cluster.getMetadata().dataflows().isEmpty());
 
         assertThat(cluster.awaitError(lock).sqlState()).isEqualTo(SqlState.TRANSACTION_RESOLUTION_UNKNOWN);

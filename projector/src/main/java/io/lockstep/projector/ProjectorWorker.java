@@ -74,6 +74,7 @@ final class ProjectorWorker {
 
     private record PartitionId(long dataflowId, int partition) {}
 
+    private final FeedHistory feedHistory = new FeedHistory();
     private final NodeRuntime runtime;
     private final EventLoop loop;
     private final ClusterView cluster;
@@ -304,11 +305,12 @@ final class ProjectorWorker {
     private void requestCheckpoints() {
         // The output of the retained cut itself is kept: for a build it is the initial content.
         long firstNeededCut = cluster.metadata().retainedCut().number();
+        long firstFeedCut = feedHistory.advanceFirstNeededCut(cluster.metadata(), loop.nowNanos(), usableDiskBytes);
         intervalCount++;
         listStages()
                 .filter(stage -> !stage.hasDurableCheckpoint()
                         || (intervalCount + stage.id().dataflowId()) % INTERVALS_PER_CHECKPOINT == 0)
-                .forEach(stage -> stage.requestCheckpoint(firstNeededCut));
+                .forEach(stage -> stage.requestCheckpoint(stage.isFeedOutput() ? firstFeedCut : firstNeededCut));
         listStages().forEach(StageReplica::reportSlowStep);
         services.stages().publisher().expireSubscribers();
 

@@ -97,6 +97,11 @@ final class StageReplica implements OperatorResources {
         return status;
     }
 
+    /** Returns whether subscribers read the output of this stage. */
+    boolean isFeedOutput() {
+        return definition.isChangeFeed() && id.toStreamId(0).equals(StreamId.ofViewPartition(definition.id(), 0, definition.projectorPartitions()));
+    }
+
     boolean hasDurableCheckpoint() {
         return status.durableCut() >= definition.startCut().number();
     }

@@ -1,5 +1,6 @@
 package io.lockstep.controller.leader;
 
+import java.util.List;
 import io.lockstep.controller.leader.dataflow.BuildCoordinator;
 import io.lockstep.controller.leader.dataflow.DataflowPlacer;
 import io.lockstep.controller.leader.dataflow.DataflowSpec;
@@ -24,22 +25,19 @@ final class CommandExecutor {
     private static final int MAX_AUDITS = 1000;
 
     private final UncommittedState uncommitted;
-    private final CutChain committedCuts;
     private final BuildCoordinator builds;
-    private final DataflowPlacer placer;
     private final SessionResources sessions;
+ private final ChangeFeeds feeds;
 
     CommandExecutor(
             UncommittedState uncommitted,
-            CutChain committedCuts,
             BuildCoordinator builds,
-            DataflowPlacer placer,
-            SessionResources sessions) {
+            SessionResources sessions,
+ ChangeFeeds feeds) {
         this.uncommitted = uncommitted;
-        this.committedCuts = committedCuts;
         this.builds = builds;
-        this.placer = placer;
         this.sessions = sessions;
+ this.feeds = feeds;
     }
 
     void execute(int nodeId, UUID requestId, ControllerCommand command) {
@@ -95,9 +93,8 @@ final class CommandExecutor {
                         uncommitted.metadata().catalog().getSequence(sequenceId).id(), Long.MIN_VALUE, count);
             case ControllerCommand.TryLock(long sessionId, String key, boolean shared) ->
                 sessions.tryLock(new AdvisoryLock(sessions.identifySession(nodeId, sessionId), key, shared)) ? 1 : 0;
-            case ControllerCommand.OpenChangeFeed(long sessionId, int relationId, long startCut) ->
-                sessions.openChangeFeed(
-                        sessions.identifySession(nodeId, sessionId), () -> startChangeFeed(relationId, startCut));
+            case ControllerCommand.OpenChangeFeed(long sessionId, List<Integer> relationIds, long startCut) ->
+                feeds.openFeed(sessions.identifySession(nodeId, sessionId), relationIds, startCut);
             default -> {
                 applyEffect(nodeId, command);
                 yield 0;
@@ -115,12 +112,8 @@ final class CommandExecutor {
                         uncommitted.metadata().catalog().getSequence(sequenceId).id(), callCount);
             case ControllerCommand.Unlock(long sessionId, String key, boolean shared) ->
                 uncommitted.remove(new AdvisoryLock(sessions.identifySession(nodeId, sessionId), key, shared));
-            case ControllerCommand.CloseChangeFeed(long sessionId, long dataflowId)
-            when dataflowId == ControllerCommand.CloseChangeFeed.ALL_FEEDS ->
-                sessions.closeChangeFeeds(sessions.identifySession(nodeId, sessionId));
-            case ControllerCommand.CloseChangeFeed(long sessionId, long dataflowId) ->
-                sessions.closeChangeFeed(
-                        new ControllerRecord.ChangeFeed(dataflowId, sessions.identifySession(nodeId, sessionId)));
+            case ControllerCommand.CloseChangeFeed(long sessionId, long dataflowId, boolean hasCompletedCut) ->
+                feeds.closeFeed(sessions.identifySession(nodeId, sessionId), dataflowId, hasCompletedCut);
             case ControllerCommand.RecordAudit(AuditRecord audit) -> {
                 uncommitted.put(new ControllerRecord.Audit(audit));
                 uncommitted
@@ -140,24 +133,5 @@ final class CommandExecutor {
             var _ = uncommitted.allocateRange(ControllerRecord.Counter.SEQUENCE_RESETS, 0, 1);
         }
         uncommitted.put(new ControllerRecord.Counter(sequenceId, callCount));
-    }
-
-    private long startChangeFeed(int relationId, long startCutNumber) {
-        Cut startCut = startCutNumber < 0 ? uncommitted.latestCut() : committedCuts.findCut(startCutNumber);
-        long retainedNumber = uncommitted.metadata().current().retainedCut().number();
-        if (startCut == null || startCut.number() < retainedNumber) {
-            throw new SqlException(
-                    SqlState.SNAPSHOT_TOO_OLD,
-                    "cut %d is outside the retained cuts %d to %d"
-                            .formatted(
-                                    startCutNumber,
-                                    retainedNumber,
-                                    uncommitted.latestCut().number()));
-        }
-        builds.checkChangeFeed(relationId);
-        Catalog catalog = uncommitted.metadata().catalog();
-        // If the provisional changes commit and affect the relation, the gateway ends the feed.
-        return placer.startDataflow(
-                DataflowSpec.createChangeFeed(catalog.revertProvisional(catalog.tableLocks()), relationId), startCut);
     }
 }

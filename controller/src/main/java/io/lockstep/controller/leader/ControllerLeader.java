@@ -76,6 +76,7 @@ public final class ControllerLeader {
     private final RebalancingGate rebalancing;
     private final GroupTracker groups;
     private final SessionResources sessions;
+    private final ChangeFeeds feeds;
 
     private final OrphanedTableLocks orphanedLocks;
     private final CommitResolver commitResolver;
@@ -131,7 +132,8 @@ public final class ControllerLeader {
         retention = new RetentionPolicy(uncommitted, committed.cuts(), nodes);
         commitResolver = new CommitResolver(uncommitted, builds, shards);
         orphanedLocks = new OrphanedTableLocks(uncommitted, builds, sessions, commitResolver);
-        commands = new CommandExecutor(uncommitted, committed.cuts(), builds, placer, sessions);
+        feeds = new ChangeFeeds(uncommitted, committed.cuts(), builds, placer, sessions);
+        commands = new CommandExecutor(uncommitted, builds, sessions, feeds);
         responses = new CommandResponses(uncommitted, nodes, leases);
         freshCuts = new FreshCutRounds(rpc, uncommitted);
         confirmations = new CutConfirmations(uncommitted, committed, nodes, leases, freshCuts);
@@ -279,6 +281,7 @@ public final class ControllerLeader {
         nodes.removeEndedSidecars();
         contactSilentNodes();
         sessions.releaseOrphans();
+        feeds.superviseFeeds();
         orphanedLocks.releaseLocks();
         supervisor.superviseDataflows();
         retention.advanceRetainedCut();

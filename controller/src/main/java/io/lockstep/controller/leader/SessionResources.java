@@ -16,12 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
-/** The advisory locks and change feeds that client sessions own, and their release when a gateway disappears. */
+/** The advisory locks that client sessions own, and their release when a gateway disappears. */
 final class SessionResources {
     private static final long OWNER_TIMEOUT_NANOS = SECONDS.toNanos(30);
     private static final long MAX_UNRECORDED_SILENCE_NANOS = SECONDS.toNanos(1);
     private static final int MAX_LOCKS = 10_000;
-    private static final int MAX_CHANGE_FEEDS = 64;
 
     private final UncommittedState uncommitted;
     private final NodeTracker nodes;
@@ -57,26 +56,6 @@ final class SessionResources {
         return true;
     }
 
-    long openChangeFeed(Session owner, LongSupplier dataflowStarter) {
-        checkLimit(uncommitted.recordStore().list(ChangeFeed.class).size(), MAX_CHANGE_FEEDS, "change feeds");
-        long dataflowId = dataflowStarter.getAsLong();
-        uncommitted.put(new ChangeFeed(dataflowId, owner));
-        return dataflowId;
-    }
-
-    void closeChangeFeed(ChangeFeed feed) {
-        if (feed.equals(uncommitted.recordStore().find(ChangeFeed.class, feed.key()))) {
-            uncommitted.remove(feed);
-            uncommitted.metadata().removeDataflow(feed.key());
-        }
-    }
-
-    void closeChangeFeeds(Session owner) {
-        uncommitted.recordStore().list(ChangeFeed.class).stream()
-                .filter(feed -> feed.owner().equals(owner))
-                .forEach(this::closeChangeFeed);
-    }
-
     void releaseOrphans() {
         recentGrantNanos
                 .values()
@@ -84,11 +63,6 @@ final class SessionResources {
         for (AdvisoryLock lock : uncommitted.recordStore().list(AdvisoryLock.class)) {
             if (isOrphaned(lock.owner()) && !(recentGrantNanos.containsKey(lock) && isRegistered(lock.owner()))) {
                 uncommitted.remove(lock);
-            }
-        }
-        for (ChangeFeed feed : uncommitted.recordStore().list(ChangeFeed.class)) {
-            if (isOrphaned(feed.owner())) {
-                closeChangeFeed(feed);
             }
         }
     }
@@ -101,7 +75,7 @@ final class SessionResources {
         return nodes.isRegistered(owner.nodeId(), owner.incarnation());
     }
 
-    private static void checkLimit(int count, int limit, String resource) {
+    static void checkLimit(int count, int limit, String resource) {
         if (count >= limit) {
             throw new SqlException(
                     SqlState.INSUFFICIENT_RESOURCES, "the cluster has reached its limit of " + limit + " " + resource);

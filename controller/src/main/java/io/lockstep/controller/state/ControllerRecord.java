@@ -1,5 +1,6 @@
 package io.lockstep.controller.state;
 
+import java.util.Objects;
 import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.sql.SqlError;
@@ -148,8 +149,14 @@ public sealed interface ControllerRecord {
         }
     }
 
-    /** The owner of the change feed with dataflow id {@code key}. */
-    record ChangeFeed(Long key, Session owner) implements ControllerRecord {}
+    /** The change feed with dataflow id {@code key}. It {@code isResumable} once a subscriber may have completed a cut of it. */
+    record ChangeFeed(Long key, List<Integer> relationIds, List<Session> subscribers, boolean isResumable) implements ControllerRecord {
+        public ChangeFeed {
+            // Absent from the feeds that earlier releases stored.
+            relationIds = Objects.requireNonNullElse(relationIds, List.of());
+            subscribers = Objects.requireNonNullElse(subscribers, List.of());
+        }
+    }
 
     record Audit(AuditRecord key) implements ControllerRecord {}
 

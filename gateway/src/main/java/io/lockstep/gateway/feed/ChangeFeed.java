@@ -1,5 +1,8 @@
 package io.lockstep.gateway.feed;
 
+import io.lockstep.sql.catalog.Grant;
+import io.lockstep.sql.catalog.Privilege;
+import io.lockstep.sql.plan.FeedPlan;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -43,7 +46,7 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
     private static final String SNAPSHOT_HINT = "Subscribe without AFTER to get a new snapshot.";
     private static final SqlError RELATION_CHANGED = new SqlError(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "the subscribed relation was altered, truncated or dropped")
+                    "a subscribed relation was altered, truncated or dropped")
             .withHint(SNAPSHOT_HINT);
 
     private record PageRequest(Consumer<RowPage> onPage, Consumer<SqlError> onError) {}
@@ -54,7 +57,9 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
     private final Lane lane;
     private final SessionMemory.Allocation queueMemory;
     private final Command.Subscribe command;
-    private final RelationVersion version;
+    private final FeedPlan plan;
+    private final FeedDecoder.RowFormat format;
+    private final List<Grant> requiredGrants;
     private final StreamSubscriber subscriber;
     private final List<Cancellable> listeners;
     private final long startNanos;
@@ -79,10 +84,11 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
     /** Whether changes were delivered after the last progress row. */
     private boolean hasUnconfirmedRows;
 
+    private boolean hasReportedProgress;
     private boolean isProgressDue = true;
     private boolean isClosed;
 
-    /** Starts a feed of a relation of {@code catalog}. A cut must already cover the session's token. */
+    /** Starts a feed of relations of {@code catalog}. A cut must already cover the session's token. */
     public ChangeFeed(Session session, Catalog catalog, Command.Subscribe command) {
         if (command.afterCut() != null && command.afterCut() <= NO_CUT) {
             throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "cut " + command.afterCut() + " does not exist")
@@ -92,7 +98,9 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
         this.command = command;
         lane = session.lane();
         queueMemory = session.connection().memory().createAllocation("the queued changes of a feed");
-        version = requireNonNull(RelationVersion.find(catalog, command.relationId()));
+        plan = requireNonNull(FeedPlan.find(catalog, command.relationIds()));
+        format = FeedDecoder.RowFormat.create(plan, catalog, session.settings().timeZone());
+        requiredGrants = command.relationIds().stream().map(id -> new Grant(id, Grant.Operation.SELECT)).toList();
         checkedCatalogVersion = catalog.version();
         startNanos = lane.loop().nowNanos();
         ClusterView cluster = lane.cluster();
@@ -103,14 +111,14 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
         lane.controller()
                 .openChangeFeed(
                         session.sessionId(),
-                        command.relationId(),
+                        command.relationIds(),
                         Objects.requireNonNullElse(command.afterCut(), NO_CUT))
                 .addCallbacks(this::onOpened, cause -> fail(Futures.toSqlError(cause)));
         scheduleProgress();
     }
 
     public List<ResultColumn> getColumns() {
-        return Stream.concat(FeedDecoder.LEADING_COLUMNS.stream(), version.columns().stream())
+        return Stream.concat(FeedDecoder.LEADING_COLUMNS.stream(), format.columns().stream())
                 .toList();
     }
 
@@ -159,7 +167,7 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
 
     private void releaseDataflow() {
         if (dataflowId != NO_DATAFLOW) {
-            lane.controller().closeChangeFeed(session.sessionId(), dataflowId);
+            lane.controller().closeChangeFeed(session.sessionId(), dataflowId, hasReportedProgress);
         }
     }
 
@@ -241,6 +249,7 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
         if ((isProgressDue || hasUnconfirmedRows) && completedCut != NO_CUT) {
             hasUnconfirmedRows = false;
             isProgressDue = false;
+            hasReportedProgress = true;
             rows.add(open.decoder().createProgressRow(completedCut));
         }
         return rows;
@@ -272,6 +281,7 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
     private @Nullable OpenStream validateAndOpen(ClusterMetadata metadata) {
         Catalog catalog = metadata.catalog();
         if (catalog.version() != checkedCatalogVersion) {
+            session.checkAccess(Privilege.READ, requiredGrants, "SUBSCRIBE");
             isSuspended = !isRelationUnchangedIn(catalog);
             if (isSuspended && !isRelationUnchangedIn(catalog.revertProvisional(catalog.tableLocks()))) {
                 throw new SqlException(RELATION_CHANGED);
@@ -284,26 +294,21 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
                     .withHint("Subscribe AFTER the last completed cut.");
         }
         if (dataflow != null && stream == null) {
-            stream = openStream(dataflow.definition(), catalog);
+            stream = openStream(dataflow.definition());
         }
         return stream;
     }
 
     private boolean isRelationUnchangedIn(Catalog catalog) {
-        return version.matches(RelationVersion.find(catalog, command.relationId()));
+        FeedPlan current = FeedPlan.find(catalog, command.relationIds());
+        return current != null && plan.relations().equals(current.relations()) && plan.matches(current.getName(), current.plan());
     }
 
-    private OpenStream openStream(DataflowDefinition definition, Catalog catalog) {
-        if (command.afterCut() != null && definition.startCut().catalogVersion() != catalog.version()) {
-            throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "the schema has changed since cut " + command.afterCut())
-                    .withHint(SNAPSHOT_HINT);
-        }
-
+    private OpenStream openStream(DataflowDefinition definition) {
         StreamId streamId = StreamId.ofViewPartition(dataflowId, 0, definition.projectorPartitions());
         Supplier<List<Integer>> producers =
                 () -> lane.cluster().metadata().getProjectorNodeIds(dataflowId, streamId.producerPartition());
-        return new OpenStream(
-                subscriber.subscribe(streamId, definition.startCut().number() - 1, producers, this),
-                new FeedDecoder(definition, command.afterCut() == null));
+        long afterCut = Objects.requireNonNullElse(command.afterCut(), definition.startCut().number() - 1);
+        return new OpenStream(subscriber.subscribe(streamId, afterCut, producers, this), new FeedDecoder(definition, format));
     }
 }

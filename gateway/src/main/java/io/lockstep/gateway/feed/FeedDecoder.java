@@ -1,5 +1,15 @@
 package io.lockstep.gateway.feed;
 
+import java.time.ZoneId;
+import io.lockstep.sql.expression.Evaluator;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.plan.FeedPlan;
+import io.lockstep.sql.function.PortableContext;
+import io.lockstep.sql.function.EvaluationContext;
+import java.util.function.UnaryOperator;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.expression.ExpressionFactory;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -26,31 +36,55 @@ final class FeedDecoder {
     static final ImmutableList<ResultColumn> LEADING_COLUMNS = ImmutableList.of(
             ResultColumn.of("lockstep_cut", SqlType.BIGINT), ResultColumn.of("lockstep_diff", SqlType.BIGINT));
 
+    /** The columns after the leading ones: those of a single relation, or else the name of a relation and its row as JSON. */
+    record RowFormat(List<ResultColumn> columns, UnaryOperator<Object[]> converter) {
+        static RowFormat create(FeedPlan feed, Catalog catalog, ZoneId timeZone) {
+            if (feed.relations().size() == 1) {
+                return new RowFormat(feed.relations().getFirst().columns(), UnaryOperator.identity());
+            }
+            EvaluationContext context = new PortableContext(new Object[0], 0, timeZone.getId());
+            ExpressionFactory factory = new ExpressionFactory(context, catalog, (_, _) -> {});
+            List<Expression> planColumns = Plans.getColumnReferences(feed.plan());
+            List<Evaluator[]> outputs = new ArrayList<>();
+            for (FeedPlan.Relation relation : feed.relations()) {
+                List<Expression> members = new ArrayList<>();
+                for (int i = 0; i < relation.columns().size(); i++) {
+                    members.add(new Expression.Literal(relation.columns().get(i).name(), SqlType.TEXT));
+                    members.add(planColumns.get(relation.planColumns().get(i)));
+                }
+                outputs.add(ExpressionCompiler.compileAll(List.of(
+                        new Expression.Literal(relation.name(), SqlType.TEXT), factory.createCall("lockstep.json_build_row", members))));
+            }
+            return new RowFormat(
+                    List.of(ResultColumn.of("lockstep_relation", SqlType.TEXT), ResultColumn.of("lockstep_row", SqlType.JSON)),
+                    row -> Evaluator.evaluateAll(outputs.get(Math.toIntExact((long) row[0])), row, context));
+        }
+    }
+
     private final int[] spineColumns;
-    private final long firstReportedCut;
+    private final RowFormat format;
     private @Nullable SqlError lastError;
     private long errorRowCount;
 
-    FeedDecoder(DataflowDefinition definition, boolean includesSnapshot) {
+    FeedDecoder(DataflowDefinition definition, RowFormat format) {
+        this.format = format;
         IndexLayout layout = definition.planLayout();
         spineColumns = layout.outputs().stream()
                 .mapToInt(output -> ((Expression.Column) output).index())
                 .toArray();
-        firstReportedCut = definition.startCut().number() + (includesSnapshot ? 0 : 1);
     }
 
     /** Returns the changes of {@code frame}. It is metered, and may run off the loop. */
     List<Object[]> decodeRows(Frame frame) {
         List<Object[]> rows = new ArrayList<>();
         for (ChangeReader change = new ChangeReader(frame.payload()); change.next(); ) {
-            if (change.channel() != ChangeFormat.ERROR_CHANNEL && frame.cut() >= firstReportedCut) {
+            if (change.channel() != ChangeFormat.ERROR_CHANNEL) {
                 ValueCosts.chargeEncodedRow(change.valueLength());
                 PackedRows.chargeDecimalParsing(change.payload(), change.valueOffset(), change.valueLength());
                 Object[] spineRow = RowCodec.decode(change.payload(), change.valueOffset(), change.valueLength());
+                Object[] values = format.converter.apply(Arrays.stream(spineColumns).mapToObj(column -> spineRow[column]).toArray());
                 Object[] row = createRow(frame.cut(), change.weight());
-                for (int i = 0; i < spineColumns.length; i++) {
-                    row[LEADING_COLUMNS.size() + i] = spineRow[spineColumns[i]];
-                }
+                System.arraycopy(values, 0, row, LEADING_COLUMNS.size(), values.length);
                 rows.add(row);
             }
         }
@@ -62,10 +96,11 @@ final class FeedDecoder {
         for (ChangeReader change = new ChangeReader(frame.payload()); change.next(); ) {
             if (change.channel() == ChangeFormat.ERROR_CHANNEL) {
                 errorRowCount += change.weight();
-                lastError = change.weight() > 0 ? ChangeFormat.ERROR_CODEC.decode(change.copyValue()) : lastError;
+                lastError = change.weight() > 0 || lastError == null ? ChangeFormat.ERROR_CODEC.decode(change.copyValue()) : lastError;
             }
         }
-        if (frame.isLast() && errorRowCount > 0) {
+        // The count is negative if the subscriber has resumed at a cut with an error, which no feed has reported.
+        if (frame.isLast() && errorRowCount != 0) {
             throw new SqlException(requireNonNull(lastError));
         }
     }
@@ -75,6 +110,6 @@ final class FeedDecoder {
     }
 
     private Object[] createRow(long cut, long diff) {
-        return Arrays.copyOf(new Object[] {cut, diff}, LEADING_COLUMNS.size() + spineColumns.length);
+        return Arrays.copyOf(new Object[] {cut, diff}, LEADING_COLUMNS.size() + format.columns.size());
     }
 }

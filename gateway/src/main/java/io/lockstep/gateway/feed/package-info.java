@@ -1,2 +1,2 @@
-/** {@code COPY (SUBSCRIBE relation) TO STDOUT}: the output of a dataflow that belongs to one session. */
+/** {@code COPY (SUBSCRIBE relation) TO STDOUT}: the output of a dataflow without view replicas. */
 package io.lockstep.gateway.feed;

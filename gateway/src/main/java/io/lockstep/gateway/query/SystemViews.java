@@ -1,5 +1,6 @@
 package io.lockstep.gateway.query;
 
+import io.lockstep.protocol.cluster.DataflowDefinition;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableListMultimap;
@@ -90,6 +91,7 @@ public final class SystemViews {
                     defineLocal(
                             "relation_name text, kind text, name text, message text",
                             SystemViews::listInvalidDefinitions))
+            .put("lockstep.change_feeds", defineLocal("relation_names text, start_cut int8", SystemViews::listChangeFeeds))
             .put("lockstep.settings", defineLocal("name text, setting int4", SystemViews::listSettings))
             .put(
                     "lockstep.view_positions",
@@ -236,6 +238,13 @@ public final class SystemViews {
     private static Stream<Object[]> listInvalidDefinitions(ClusterView cluster) {
         return InvalidDefinition.listAll(cluster.metadata().catalog()).stream()
                 .map(invalid -> createRow(invalid.relationName(), invalid.kind(), invalid.name(), invalid.message()));
+    }
+
+    private static Stream<Object[]> listChangeFeeds(ClusterView cluster) {
+        return cluster.metadata().dataflows().values().stream()
+                .map(Dataflow::definition)
+                .filter(DataflowDefinition::isChangeFeed)
+                .map(feed -> createRow(feed.relationName(), feed.startCut().number()));
     }
 
     private static Stream<Object[]> listSettings(ClusterView cluster) {

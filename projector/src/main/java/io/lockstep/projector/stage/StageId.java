@@ -47,7 +47,7 @@ public record StageId(long dataflowId, int partition, int stage) {
         return Bytes.concat(toPrefix(), new byte[] {2}, Ints.toByteArray(consumerPartition));
     }
 
-    StreamId toStreamId(int consumerPartition) {
+    public StreamId toStreamId(int consumerPartition) {
         return new StreamId(dataflowId, stage, partition, consumerPartition);
     }
 }

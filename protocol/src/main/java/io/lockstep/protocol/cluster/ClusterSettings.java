@@ -19,6 +19,7 @@ import java.util.Objects;
  * @param historyRetentionSeconds how long cuts stay available to scans and to resumed change feeds
  * @param fanOutBudgetRows see {@link DataflowDefinition#fanOutBudgetRows}, or {@link #AUTOMATIC}
  * @param auditPassSeconds the time within which the continuous audit compares every view, or 0 for the default
+ * @param feedRetentionSeconds how long a change feed keeps its changes and runs without a subscriber, or 0 for the default
  * @param chosenViewPartitions {@code viewPartitions}, or the count that the controller has chosen in its place
  * @param chosenProjectorPartitions the same for {@code projectorPartitions}
  * @param freshness absent in a cluster of an earlier release, which keeps {@link ReadFreshness#SESSION}
@@ -35,6 +36,7 @@ public record ClusterSettings(
         int historyRetentionSeconds,
         int fanOutBudgetRows,
         int auditPassSeconds,
+        int feedRetentionSeconds,
         int chosenViewPartitions,
         int chosenProjectorPartitions,
         ReadFreshness freshness) {
@@ -48,6 +50,7 @@ public record ClusterSettings(
     private static final int DEFAULT_FAN_OUT_BUDGET_ROWS = 1 << 17;
 
     private static final int DEFAULT_AUDIT_PASS_SECONDS = 3600;
+    private static final int DEFAULT_FEED_RETENTION_SECONDS = 4000;
 
     public ClusterSettings {
         checkRange("shards", shardCount, 1, 1024);
@@ -62,6 +65,8 @@ public record ClusterSettings(
         checkRange("fan_out_budget_rows", fanOutBudgetRows, AUTOMATIC, 1 << 30);
         auditPassSeconds = auditPassSeconds == 0 ? DEFAULT_AUDIT_PASS_SECONDS : auditPassSeconds;
         checkRange("audit_pass_seconds", auditPassSeconds, 60, 30 * 86_400);
+        feedRetentionSeconds = feedRetentionSeconds == 0 ? DEFAULT_FEED_RETENTION_SECONDS : feedRetentionSeconds;
+        checkRange("feed_retention_seconds", feedRetentionSeconds, 1, 43_200);
         freshness = Objects.requireNonNullElse(freshness, ReadFreshness.SESSION);
         chosenViewPartitions = viewPartitions == AUTOMATIC ? Math.max(1, chosenViewPartitions) : viewPartitions;
         chosenProjectorPartitions =
@@ -88,6 +93,7 @@ public record ClusterSettings(
                 DEFAULT_HISTORY_RETENTION_SECONDS,
                 AUTOMATIC,
                 DEFAULT_AUDIT_PASS_SECONDS,
+                DEFAULT_FEED_RETENTION_SECONDS,
                 viewPartitions,
                 projectorPartitions,
                 ReadFreshness.SESSION);
@@ -143,6 +149,7 @@ public record ClusterSettings(
                 fields[8],
                 fields[9],
                 fields[10],
+ fields[11],
                 chosenViewPartitions,
                 chosenProjectorPartitions,
                 freshness);
@@ -162,6 +169,7 @@ public record ClusterSettings(
         values.put("history_retention_seconds", historyRetentionSeconds);
         values.put("fan_out_budget_rows", fanOutBudgetRows);
         values.put("audit_pass_seconds", auditPassSeconds);
+        values.put("feed_retention_seconds", feedRetentionSeconds);
         values.put(ReadFreshness.BOUND_SETTING, freshness.requestedBoundMillis());
         return values;
     }

@@ -134,27 +134,27 @@ public final class ControllerClient {
      * Starts a flat dataflow with one view partition and no view replicas, and returns its id. It lives as long as an
      * advisory lock of {@code sessionId} would.
      *
-     * @param startCut the cut of the initial scan, or -1 for the latest
+     * @param startCut the cut after which the subscriber needs the changes, or -1 for a snapshot at the latest
      */
-    public LoopFuture<Long> openChangeFeed(long sessionId, int relationId, long startCut) {
+    public LoopFuture<Long> openChangeFeed(long sessionId, List<Integer> relationIds, long startCut) {
         var request =
-                createRequest(createRequestId(), new ControllerCommand.OpenChangeFeed(sessionId, relationId, startCut));
+                createRequest(createRequestId(), new ControllerCommand.OpenChangeFeed(sessionId, relationIds, startCut));
         return send(request).whenComplete((_, failure) -> {
             if (isOutcomeUnknown(failure)) {
-                sendUntilResolved(request).addCallbacks(dataflowId -> closeChangeFeed(sessionId, dataflowId), cause -> {
+                sendUntilResolved(request).addCallbacks(dataflowId -> closeChangeFeed(sessionId, dataflowId, false), cause -> {
                     if (isOutcomeEvicted(cause)) {
-                        closeChangeFeed(sessionId, ControllerCommand.CloseChangeFeed.ALL_FEEDS);
+                        closeChangeFeed(sessionId, ControllerCommand.CloseChangeFeed.ALL_FEEDS, false);
                     }
                 });
             }
         });
     }
 
-    /** Stops a change feed of {@code sessionId}, retrying until the controller confirms. */
-    public void closeChangeFeed(long sessionId, long dataflowId) {
-        execute(new ControllerCommand.CloseChangeFeed(sessionId, dataflowId)).addCallback((_, failure) -> {
+    /** Ends a subscription of {@code sessionId}, retrying until the controller confirms. One that {@code hasCompletedCut} stays resumable. */
+    public void closeChangeFeed(long sessionId, long dataflowId, boolean hasCompletedCut) {
+        execute(new ControllerCommand.CloseChangeFeed(sessionId, dataflowId, hasCompletedCut)).addCallback((_, failure) -> {
             if (failure != null) {
-                closeChangeFeed(sessionId, dataflowId);
+                closeChangeFeed(sessionId, dataflowId, hasCompletedCut);
             }
         });
     }

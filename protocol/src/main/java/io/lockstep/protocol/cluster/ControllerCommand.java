@@ -1,5 +1,6 @@
 package io.lockstep.protocol.cluster;
 
+import java.util.List;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.ChangePreconditions;
 import java.util.UUID;
@@ -26,9 +27,9 @@ public sealed interface ControllerCommand {
 
     record Unlock(long sessionId, String key, boolean shared) implements ControllerCommand {}
 
-    record OpenChangeFeed(long sessionId, int relationId, long startCut) implements ControllerCommand {}
+    record OpenChangeFeed(long sessionId, List<Integer> relationIds, long startCut) implements ControllerCommand {}
 
-    record CloseChangeFeed(long sessionId, long dataflowId) implements ControllerCommand {
+    record CloseChangeFeed(long sessionId, long dataflowId, boolean hasCompletedCut) implements ControllerCommand {
         /** The {@code dataflowId} that stands for every feed of the session. */
         public static final long ALL_FEEDS = -1;
     }

@@ -1,5 +1,6 @@
 package io.lockstep.sql.analyzer;
 
+import java.util.concurrent.locks.Lock;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Grant;
@@ -93,12 +94,14 @@ public final class Analyzer {
                         export.snapshot(),
                         export.options()));
             case Statement.Subscribe subscribe -> {
-                int relationId = analysis.getRelations()
-                        .getStoredRelation(subscribe.relation())
-                        .id();
-                analysis.getRelations().requireGrant(relationId, Grant.Operation.SELECT);
+                List<Integer> relationIds = subscribe.relations().stream()
+                        .map(name -> analysis.getRelations().getStoredRelation(name).id())
+                        .distinct()
+                        .sorted()
+                        .toList();
+                relationIds.forEach(id -> analysis.getRelations().requireGrant(id, Grant.Operation.SELECT));
                 yield BoundCommand.withoutRows(
-                        new Command.Subscribe(relationId, subscribe.afterCut(), subscribe.options()));
+                        new Command.Subscribe(relationIds, subscribe.afterCut(), subscribe.options()));
             }
             case Statement.Lock lock -> {
                 lock.names().forEach(name -> analysis.getRelations().scanRelation(name, UnaryOperator.identity()));

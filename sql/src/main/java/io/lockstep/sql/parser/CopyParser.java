@@ -23,10 +23,10 @@ final class CopyParser {
         tokens.expect("copy");
         if (tokens.accept("(", "subscribe")) {
             tokens.accept("to");
-            RelationName relation = tokens.readRelationName();
+            List<RelationName> relations = tokens.readList(TokenCursor::readRelationName);
             Long afterCut = tokens.accept("after") ? Long.valueOf(tokens.readInteger()) : null;
             tokens.expect(")");
-            return new Statement.Subscribe(relation, afterCut, parseStream(tokens, "to", "stdout"));
+            return new Statement.Subscribe(relations, afterCut, parseStream(tokens, "to", "stdout"));
         }
         if (tokens.accept("(", "export")) {
             return parseExport(tokens);

@@ -70,8 +70,8 @@ public sealed interface Command
     record Export(int storageId, int firstShardId, int lastShardId, String snapshot, CopyOptions options)
             implements Command {}
 
-    /** {@code COPY (SUBSCRIBE relation [AFTER cut]) TO STDOUT}. */
-    record Subscribe(int relationId, @Nullable Long afterCut, CopyOptions options) implements Command {}
+    /** {@code COPY (SUBSCRIBE relation, ... [AFTER cut]) TO STDOUT}. */
+    record Subscribe(List<Integer> relationIds, @Nullable Long afterCut, CopyOptions options) implements Command {}
 
     /** EXPLAIN or, if it {@code executes} the statement, EXPLAIN ANALYZE. */
     record Explain(BoundStatement statement, boolean executes) implements Command {}

@@ -97,7 +97,7 @@ public sealed interface Statement {
         }
     }
 
-    record Subscribe(RelationName relation, @Nullable Long afterCut, CopyOptions options) implements Statement {
+    record Subscribe(List<RelationName> relations, @Nullable Long afterCut, CopyOptions options) implements Statement {
         @Override
         public String tag() {
             return "COPY";

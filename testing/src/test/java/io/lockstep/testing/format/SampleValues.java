@@ -49,7 +49,7 @@ final class SampleValues {
                     .put(
                             ClusterSettings.class,
                             _ -> new ClusterSettings(
-                                    1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 600, 3, 5, new ReadFreshness(true, 12, 13, 14)))
+                                    1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 600, 700, 3, 5, new ReadFreshness(true, 12, 13, 14)))
                     .buildOrThrow();
 
     private static final int SEED_LIMIT = 8191;

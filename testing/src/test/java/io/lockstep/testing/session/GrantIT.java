@@ -1,5 +1,8 @@
 package io.lockstep.testing.session;
 
+import org.postgresql.copy.CopyOut;
+import org.postgresql.PGConnection;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -99,6 +102,24 @@ final class GrantIT extends TwoSessionFixture {
             first.execute("REVOKE SELECT ON history FROM pager");
 
             assertThatThrownBy(page::execute).hasMessageContaining("permission denied for materialized view history");
+        }
+    }
+
+    @Test
+    void revokeEndsARunningFeed() throws Exception {
+        first.execute("CREATE TABLE secrets (id int PRIMARY KEY)", "CREATE USER subscriber PASSWORD 'right'", "GRANT SELECT ON secrets TO subscriber");
+        try (SqlSession subscriber = connectAs("subscriber")) {
+            CopyOut feed = subscriber.connection().unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (SUBSCRIBE secrets) TO STDOUT (FORMAT csv)");
+            feed.readFromCopy();
+
+            first.execute("REVOKE SELECT ON secrets FROM subscriber", "INSERT INTO secrets VALUES (42)");
+
+            assertThatThrownBy(() -> {
+                        while (new String(feed.readFromCopy(), UTF_8).endsWith(",0,\n")) {
+                            // A progress row reveals nothing.
+                        }
+                    })
+                    .hasMessageContaining("permission denied for table secrets");
         }
     }
 

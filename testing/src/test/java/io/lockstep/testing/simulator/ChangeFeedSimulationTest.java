@@ -17,6 +17,8 @@ class ChangeFeedSimulationTest extends ScriptedSimulationBase {
     /** The changes without their cuts, and the error that ended the feed. */
     private final List<String> changes = new ArrayList<>();
 
+    private long completedCut;
+
     @Test
     void deliversAWideFirstColumn() {
         startCluster()
@@ -96,11 +98,121 @@ class ChangeFeedSimulationTest extends ScriptedSimulationBase {
         assertThat(changes).containsExactlyInAnyOrderElementsOf(expectedChanges);
     }
 
+    @Test
+    void resumesAfterAnHourAndUnrelatedDdl() {
+        startClusterWithGateway();
+        ScriptedSession session = openSession(0);
+        session.execute(
+                "CREATE TABLE t (k int PRIMARY KEY, v int)",
+                "CREATE MATERIALIZED VIEW total AS SELECT sum(v) FROM t",
+                "INSERT INTO t VALUES (0, 1)");
+        subscribe(new SqlClient(cluster, GATEWAY_ID), "total");
+        runForSeconds(2);
+        simulation.node(GATEWAY_ID).kill();
+        session.execute("CREATE TABLE other (k int PRIMARY KEY)", "ALTER TABLE t ADD note text");
+        List<String> expectedChanges = new ArrayList<>();
+        for (int sum = 2; sum <= 7; sum++) {
+            session.execute("INSERT INTO t VALUES (" + sum + ", 1)");
+            expectedChanges.addAll(List.of("-1," + (sum - 1), "1," + sum));
+            runForSeconds(600);
+            if (sum <= 4) {
+                simulation.node(sum - 2).kill();
+                cluster.startNodesAndWait();
+                session = openSession(0);
+            }
+        }
+        changes.clear();
+
+        String resumption = "total AFTER " + completedCut;
+        subscribe(new SqlClient(cluster, 1), resumption);
+        runForSeconds(5);
+        assertThat(changes).isEqualTo(expectedChanges);
+        changes.clear();
+        subscribe(new SqlClient(cluster, 1), resumption);
+        runForSeconds(5);
+
+        assertThat(changes).isEqualTo(expectedChanges);
+    }
+
+    @Test
+    void releasesItsChangesAndItsDataflowAfterTheRetention() {
+        ScriptedSession session = startCluster();
+        session.execute("ALTER SYSTEM SET feed_retention_seconds = 100", "CREATE TABLE t (k int PRIMARY KEY)");
+        SqlClient subscriber = new SqlClient(cluster, 0);
+        subscribe(subscriber, "t");
+        runForSeconds(2);
+        long firstCut = completedCut;
+        for (int key = 0; key < 30; key++) {
+            session.execute("INSERT INTO t VALUES (" + key + ")");
+            runForSeconds(10);
+        }
+        assertThat(session.query("COPY (SUBSCRIBE t AFTER " + firstCut + ") TO STDOUT")).isEqualTo("ERROR 72000");
+
+        subscriber.close();
+        runForSeconds(90);
+        assertThat(countDataflows()).isEqualTo(1);
+        runForSeconds(20);
+        assertThat(countDataflows()).isZero();
+    }
+
+    @Test
+    void refusesToResumeAcrossAChangeOfItsRelation() {
+        ScriptedSession session = startCluster();
+        session.execute("CREATE TABLE t (k int PRIMARY KEY)", "CREATE TABLE u (k int PRIMARY KEY)");
+        for (String relation : List.of("t", "u")) {
+            SqlClient subscriber = new SqlClient(cluster, 0);
+            subscribe(subscriber, relation);
+            runForSeconds(2);
+            subscriber.close();
+        }
+
+        session.execute("ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t");
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(session.query("COPY (SUBSCRIBE t AFTER " + completedCut + ") TO STDOUT")).isEqualTo("ERROR 72000");
+        }
+        assertThat(countDataflows()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void coversSeveralRelations(int projectorPartitions) {
+        ScriptedSession session = startCluster();
+        session.execute(
+                "ALTER SYSTEM SET projector_partitions = " + projectorPartitions,
+                "CREATE TYPE size AS ENUM ('small')",
+                "CREATE TABLE a (k int PRIMARY KEY, at timestamptz, size size)",
+                "CREATE TABLE b (name text, k int PRIMARY KEY, a int)",
+                "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM b",
+                "INSERT INTO a VALUES (1, '2024-03-05 10:00+00', 'small')");
+        SqlClient subscriber = new SqlClient(cluster, 0);
+        subscribe(subscriber, "a, b, total");
+        runForSeconds(2);
+        subscriber.close();
+        changes.replaceAll(change -> change.replace("\"", ""));
+        assertThat(changes).contains("1,a,{k:1,at:2024-03-05T10:00:00+00:00,size:small}", "1,total,{count:0}");
+        changes.clear();
+
+        session.execute("CREATE SEQUENCE unrelated", "BEGIN; DELETE FROM a; INSERT INTO b VALUES ('x', 2, NULL); COMMIT");
+        subscribe(new SqlClient(cluster, 1), "total, b, a AFTER " + completedCut);
+        runForSeconds(2);
+
+        changes.replaceAll(change -> change.replace("\"", ""));
+        assertThat(changes.subList(0, 2)).containsExactlyInAnyOrder("-1,a,{k:1,at:2024-03-05T10:00:00+00:00,size:small}", "-1,total,{count:0}");
+        assertThat(changes.subList(2, changes.size())).containsExactlyInAnyOrder("1,b,{name:x,k:2,a:null}", "1,total,{count:1}");
+    }
+
+    private int countDataflows() {
+        return openSession(0).queryInt("SELECT count(*) FROM lockstep.change_feeds");
+    }
+
     private void subscribe(SqlClient subscriber, String relation) {
         subscriber.setCopyListener(row -> {
             String change = row.substring(row.indexOf(',') + 1).strip();
             if (!change.startsWith("0,")) {
                 changes.add(change);
+            } else {
+                completedCut = Long.parseLong(row.substring(0, row.indexOf(',')));
             }
         });
         subscriber.execute(

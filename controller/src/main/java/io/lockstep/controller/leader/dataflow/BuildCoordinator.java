@@ -1,5 +1,6 @@
 package io.lockstep.controller.leader.dataflow;
 
+import io.lockstep.sql.plan.Plan;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -82,8 +83,13 @@ public final class BuildCoordinator {
     }
 
     /** Throws if the nodes have no memory for the plan of another change feed over {@code relationId}. */
-    public void checkChangeFeed(int relationId) {
-        limits.checkChangeFeed(relationId);
+    public void checkChangeFeed(Plan plan) {
+        limits.checkChangeFeed(plan);
+    }
+
+    /** Returns whether the plans of change feeds take room that indexes could use. */
+    public boolean exceedsFeedAllowance() {
+        return limits.exceedsFeedAllowance(DefinitionSizes.Size.EMPTY);
     }
 
     public void startChange(UUID requestId, CatalogChange change) {

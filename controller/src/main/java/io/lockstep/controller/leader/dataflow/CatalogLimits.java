@@ -1,5 +1,6 @@
 package io.lockstep.controller.leader.dataflow;
 
+import io.lockstep.sql.plan.Plan;
 import com.google.common.base.Suppliers;
 import io.lockstep.controller.leader.state.MetadataEditor;
 import io.lockstep.controller.leader.state.UncommittedState;
@@ -118,11 +119,15 @@ final class CatalogLimits {
         }
     }
 
-    void checkChangeFeed(int relationId) {
-        DefinitionSizes.Size growth = new DefinitionSizes(metadata.catalog()).measureRelation(relationId);
-        if (measureChangeFeeds().plus(growth).times(FEED_ALLOWANCE_DIVISOR).exceeds(computePlanLimit())) {
+    void checkChangeFeed(Plan plan) {
+        DefinitionSizes.Size growth = new DefinitionSizes(metadata.catalog()).measurePlan(plan);
+        if (exceedsFeedAllowance(growth)) {
             checkPlanGrowth(growth);
         }
+    }
+
+    boolean exceedsFeedAllowance(DefinitionSizes.Size growth) {
+        return measureChangeFeeds().plus(growth).times(FEED_ALLOWANCE_DIVISOR).exceeds(computePlanLimit());
     }
 
     DefinitionSizes.Size measureIndexes(List<Integer> indexIds) {
@@ -161,7 +166,7 @@ final class CatalogLimits {
         for (Dataflow dataflow : metadata.current().dataflows().values()) {
             if (dataflow.definition().isChangeFeed()) {
                 current =
-                        current.plus(sizes.measureRelation(dataflow.definition().relationId()));
+                        current.plus(sizes.measurePlan(dataflow.definition().plan()));
             }
         }
         return current;

@@ -1,5 +1,6 @@
 package io.lockstep.controller.leader.dataflow;
 
+import io.lockstep.sql.plan.FeedPlan;
 import com.google.common.collect.Lists;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -61,8 +62,8 @@ public record DataflowSpec(
     }
 
     /** Nothing stores the rows of a feed, so they need no index key, whose length is limited. */
-    public static DataflowSpec createChangeFeed(Catalog catalog, int relationId) {
-        return create(catalog, relationId, DataflowDefinition.CHANGE_FEED_INDEX_ID, List.of());
+    public static DataflowSpec createChangeFeed(int firstRelationId, FeedPlan feed) {
+        return new DataflowSpec(firstRelationId, feed.getName(), DataflowDefinition.CHANGE_FEED_INDEX_ID, feed.plan(), List.of(), true);
     }
 
     private static DataflowSpec create(Catalog catalog, int relationId, int indexId, List<SortKey> keys) {
@@ -71,17 +72,9 @@ public record DataflowSpec(
         if (view == null) {
             Table table = catalog.getTable(relationId);
             Plan plan = Plans.scanTable(table);
-            if (indexId == DataflowDefinition.CHANGE_FEED_INDEX_ID) {
-                // Older rows keep the values of dropped columns, which would count as changes.
-                plan = new Plan.Project(
-                        plan,
-                        table.getVisibleColumns().stream()
-                                .map(Plans.getColumnReferences(plan)::get)
-                                .toList());
-            }
             return new DataflowSpec(relationId, table.name(), indexId, plan, keys, true);
         }
-        boolean flat = view.isFlat() || indexId == DataflowDefinition.CHANGE_FEED_INDEX_ID;
+        boolean flat = view.isFlat();
         return new DataflowSpec(
                 relationId, view.name(), indexId, Plans.inlineViews(Plans.scanView(view), catalog), keys, flat);
     }

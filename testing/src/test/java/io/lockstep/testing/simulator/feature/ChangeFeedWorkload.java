@@ -83,7 +83,7 @@ final class ChangeFeedWorkload extends Workload {
                 minVersions = table.getAcknowledgedVersions();
                 client.executeSql("SET lockstep.read_consistency = 'latest'", "SELECT * FROM published_versions");
             }
-            // A cut cannot be resumed after DDL, or once the shards have truncated their logs.
+            // A feed that has lost its projectors cannot be resumed after DDL, or once the shards have truncated their logs.
             client.allowErrors("57014", "57P03", "72000");
             client.executeSql("SET statement_timeout = " + random.nextInt(1, 2500 * context.faults.getTimeScale()));
             client.connection().setCopyListener(this::onRow);
