@@ -2,11 +2,14 @@
  * @typedef {{node_id: number, state: string, hosted_roles: string, zone: string, sql_address: string}} ClusterNode
  * @typedef {{shard_id: number, leader_node_id: number | null, commit_index: number}} Shard
  * @typedef {{view_name: string, shard_id: number, cut: number, applied_index: number, lag_ms: number, replica_count: number}} Position
- * @typedef {{view_name: string, state: string, rows_done: number, rows_total: number, failure: string | null, read_error: string | null}} Build
+ * @typedef {{view_name: string, state: string, rows_done: number, rows_total: number, failure: string | null, read_error: string | null,
+ *   generation: number, read_cost: number}} Build
  * @typedef {{view_name: string, row_count: number, mismatch_count: number, finished_at: number}} Audit
  * @typedef {{view_name: string, is_overdue: boolean, failure: string | null, jobs_done: number | null, jobs_total: number | null}} AuditStatus
+ * @typedef {{node_id: number, read_count: number, write_count: number, read_p99_ms: number | null, write_p99_ms: number | null}} Traffic
+ * @typedef {{query: string, calls: number, total_ms: number}} Statement
  * @typedef {{nodes?: ClusterNode[], shards?: Shard[], positions?: Position[], builds?: Build[], audits?: Audit[],
- *   audit_status?: AuditStatus[], error?: string, read_count: number, write_count: number, read_p99_ms?: number, write_p99_ms?: number}} Status
+ *   audit_status?: AuditStatus[], traffic?: Traffic[], statements?: Statement[], error?: string}} Status
  * @typedef {{name: string, positions: Position[], audit?: Audit, auditStatus?: AuditStatus, build?: Build, readError?: string | null, failure?: string | null}} View
  * @typedef {"good" | "warning" | "bad"} Severity
  */
@@ -15,11 +18,15 @@ const POLL_INTERVAL_MS = 2000;
 const MAX_RESPONSE_DELAY_MS = 5000;
 const REQUEST_TIMEOUT_MS = 60_000;
 const MAX_SAMPLE_COUNT = 300;
+const BUSIEST_ROW_COUNT = 5;
 const MAX_HEALTHY_LAG_MS = 1000;
 const SERIES_COLORS = ["#0072b2", "#d55e00", "#009e73"];
 
-/** @type {{seconds: number, counters: number[], latencies: (number | null)[]}[]} */
+/** @type {{seconds: number, rates: (number | null)[], latencies: (number | null)[]}[]} */
 const samples = [];
+/** The value of each counter in the last status that had it, and its increase per second until then.
+ * @type {Map<string, {seconds: number, value: number, rate: number | null}>} */
+let counters = new Map();
 /** @type {Map<string, uPlot>} */
 const charts = new Map();
 /** @type {ClusterNode[]} */
@@ -169,21 +176,109 @@ function renderStatus(status) {
     views.map((view) => createViewCells(view, shards)),
   );
   lastNodes = nodes;
-  renderNodes(nodes, shards);
+  renderNodes(nodes, shards, status.traffic ?? []);
 }
 
-/** @param {ClusterNode[]} nodes @param {Shard[]} shards */
-function renderNodes(nodes, shards) {
+/** @param {ClusterNode[]} nodes @param {Shard[]} shards @param {Traffic[]} traffic */
+function renderNodes(nodes, shards, traffic) {
   renderTable(
     "nodes",
     nodes.map((node) => [
       String(node.node_id),
       createLabel(node.state === "up" ? "good" : "bad", node.state),
       node.state === "unknown" ? "" : String(shards.filter((shard) => shard.leader_node_id === node.node_id).length),
+      ...createTrafficCells(traffic.find((row) => row.node_id === node.node_id)),
       node.hosted_roles.replaceAll(",", ", "),
       node.zone,
       node.sql_address,
     ]),
+  );
+}
+
+/** @param {Traffic | undefined} traffic */
+function createTrafficCells(traffic) {
+  if (!traffic) return ["", "", "", ""];
+  return [
+    formatNumber(getRate(`reads ${traffic.node_id}`)),
+    formatNumber(traffic.read_p99_ms, " ms"),
+    formatNumber(getRate(`writes ${traffic.node_id}`)),
+    formatNumber(traffic.write_p99_ms, " ms"),
+  ];
+}
+
+/** @param {number | null} value */
+function formatNumber(value, unit = "") {
+  return value === null ? "" : value.toLocaleString(undefined, { maximumSignificantDigits: 3 }) + unit;
+}
+
+/** Each counter has a rate of its own, so a node that leaves or restarts makes no jump in a sum. @param {Status} status */
+function updateCounters({ traffic = [], shards = [], builds = [], statements = [] }) {
+  const seconds = Date.now() / 1000;
+  const previousCounters = counters;
+  counters = new Map();
+  /** @param {string} name @param {number} value */
+  const update = (name, value) => {
+    const previous = previousCounters.get(name);
+    const rate = previous && value >= previous.value ? (value - previous.value) / (seconds - previous.seconds) : null;
+    counters.set(name, { seconds, value, rate });
+  };
+  for (const row of traffic) {
+    update(`reads ${row.node_id}`, row.read_count);
+    update(`writes ${row.node_id}`, row.write_count);
+  }
+  for (const shard of shards.filter((row) => row.leader_node_id !== null)) update(`commits ${shard.shard_id}`, shard.commit_index);
+  for (const build of builds) update(`cost ${build.generation}`, build.read_cost);
+  for (const statement of statements) {
+    update(`calls ${statement.query}`, statement.calls);
+    update(`time ${statement.query}`, statement.total_ms);
+  }
+}
+
+/** @param {string} name */
+function getRate(name) {
+  return counters.get(name)?.rate ?? null;
+}
+
+/** Returns null until one of the counters has two values. @param {string[]} names */
+function sumRates(names) {
+  const rates = names.map(getRate).filter((rate) => rate !== null);
+  return rates.length > 0 ? rates.reduce((sum, rate) => sum + rate) : null;
+}
+
+/** @template T @param {T[]} rows @param {(row: T) => number | null} computeRate */
+function selectBusiest(rows, computeRate) {
+  return rows
+    .map((row) => ({ row, rate: computeRate(row) ?? 0 }))
+    .filter(({ rate }) => rate > 0)
+    .sort((first, second) => second.rate - first.rate)
+    .slice(0, BUSIEST_ROW_COUNT);
+}
+
+/** @param {Status} status */
+function renderBusiest({ shards = [], builds = [], statements = [] }) {
+  renderTable(
+    "busiest-shards",
+    selectBusiest(shards, (shard) => getRate(`commits ${shard.shard_id}`)).map(({ row, rate }) => [
+      String(row.shard_id),
+      String(row.leader_node_id),
+      formatNumber(rate),
+    ]),
+  );
+  /** @param {Build[]} selected */
+  const sumCosts = (selected) => sumRates(selected.map((build) => `cost ${build.generation}`));
+  const viewNames = [...new Set(builds.map((build) => build.view_name))];
+  renderTable(
+    "busiest-views",
+    selectBusiest(viewNames, (name) => sumCosts(builds.filter((build) => build.view_name === name))).map(
+      ({ row, rate }) => [row, formatNumber((100 * rate) / Number(sumCosts(builds)), "%")],
+    ),
+  );
+  renderTable(
+    "busiest-statements",
+    selectBusiest(statements, (statement) => getRate(`time ${statement.query}`)).map(({ row, rate }) => {
+      const callRate = getRate(`calls ${row.query}`);
+      return [formatNumber(callRate), formatNumber(callRate ? rate / callRate : null), row.query];
+    }),
   );
 }
 
@@ -202,22 +297,20 @@ function renderChart(id, labels, points) {
 }
 
 /** @param {Status} status */
-function renderHistory({ shards = [], read_count, write_count, read_p99_ms, write_p99_ms }) {
-  const commitCount = shards.reduce((sum, shard) => sum + shard.commit_index, 0);
+function renderHistory({ shards = [], traffic = [] }) {
+  /** @param {(number | null)[]} values */
+  const findMaximum = (values) => Math.max(0, ...values.map(Number)) || null;
   samples.push({
     seconds: Date.now() / 1000,
-    counters: [read_count, write_count, commitCount],
-    latencies: [read_p99_ms ?? null, write_p99_ms ?? null],
+    rates: [
+      sumRates(traffic.map((row) => `reads ${row.node_id}`)),
+      sumRates(traffic.map((row) => `writes ${row.node_id}`)),
+      sumRates(shards.map((shard) => `commits ${shard.shard_id}`)),
+    ],
+    latencies: [findMaximum(traffic.map((row) => row.read_p99_ms)), findMaximum(traffic.map((row) => row.write_p99_ms))],
   });
   samples.splice(0, samples.length - MAX_SAMPLE_COUNT);
-  const rates = samples.slice(1).map(({ seconds, counters }, index) => {
-    const previous = samples[index];
-    return [
-      seconds,
-      ...counters.map((count, kind) => Math.max(0, count - previous.counters[kind]) / (seconds - previous.seconds)),
-    ];
-  });
-  renderChart("throughput", ["Reads here", "Writes here", "Cluster commits"], rates);
+  renderChart("throughput", ["Reads", "Writes", "Shard commits"], samples.map(({ seconds, rates }) => [seconds, ...rates]));
   renderChart(
     "latency",
     ["Reads", "Writes"],
@@ -231,6 +324,7 @@ function showFailure(message) {
   getElement("activity").hidden = true;
   renderNodes(
     lastNodes.map((node) => ({ ...node, state: "unknown" })),
+    [],
     [],
   );
   getElement("health").replaceChildren(createLabel("bad", message));
@@ -249,7 +343,9 @@ async function pollStatus(authorization) {
     const status = await response.json();
     getElement("dashboard").hidden = false;
     getElement("activity").hidden = false;
+    updateCounters(status);
     renderStatus(status);
+    renderBusiest(status);
     renderHistory(status);
   } catch (error) {
     showFailure(/** @type {Error} */ (error).message);

@@ -94,7 +94,7 @@ public final class Gateway {
                 runtime.loop(0).wallClockMicros());
         this.backends = new LaneBackend[runtime.loopCount()];
         this.clients = new ClientRegistry(cluster, runtime.nodeId());
-        ActivityService.start(runtime, clients, index -> backends[index]);
+        ActivityService.start(runtime, clients, resources.metrics(), index -> backends[index]);
         var _ = runtime.metrics().gauge("lockstep.gateway.connections", clients, ClientRegistry::size);
     }
 

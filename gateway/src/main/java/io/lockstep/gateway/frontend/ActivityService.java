@@ -1,5 +1,6 @@
 package io.lockstep.gateway.frontend;
 
+import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.activity.ActivityMessage;
 import io.lockstep.protocol.activity.StatementTotals;
@@ -25,19 +26,21 @@ public final class ActivityService {
 
     private final NodeRuntime runtime;
     private final ClientRegistry clients;
+    private final GatewayMetrics metrics;
     private final IntFunction<@Nullable LaneBackend> backends;
     private final EventLoop loop;
 
-    private ActivityService(NodeRuntime runtime, ClientRegistry clients, IntFunction<@Nullable LaneBackend> backends) {
+    private ActivityService(NodeRuntime runtime, ClientRegistry clients, GatewayMetrics metrics, IntFunction<@Nullable LaneBackend> backends) {
         this.runtime = runtime;
         this.clients = clients;
+        this.metrics = metrics;
         this.backends = backends;
         this.loop = runtime.loop(Service.GATEWAY.lane());
     }
 
     /** Starts the service. {@code backends} is called on the loop with the given index. */
-    public static void start(NodeRuntime runtime, ClientRegistry clients, IntFunction<@Nullable LaneBackend> backends) {
-        ActivityService service = new ActivityService(runtime, clients, backends);
+    public static void start(NodeRuntime runtime, ClientRegistry clients, GatewayMetrics metrics, IntFunction<@Nullable LaneBackend> backends) {
+        ActivityService service = new ActivityService(runtime, clients, metrics, backends);
         service.loop.execute(() -> {
             var _ = RpcEndpoint.bind(
                     runtime.network(), Service.GATEWAY.addressOn(runtime.nodeId()), service::onRequest);
@@ -47,6 +50,8 @@ public final class ActivityService {
     private void onRequest(Address sender, Message request, Consumer<Message> responder) {
         switch (request) {
             case ActivityMessage.Signal signal -> responder.accept(clients.deliverSignal(signal));
+            case ActivityMessage.GetTraffic _ ->
+                responder.accept(new ActivityMessage.Traffic(runtime.nodeId(), metrics.reads().getTotals(), metrics.writes().getTotals()));
             case ActivityMessage.ListSessions _ ->
                 collectFromLoops(
                         0,

@@ -1,5 +1,8 @@
 package io.lockstep.gateway.lane;
 
+import java.util.Arrays;
+import io.lockstep.protocol.activity.ActivityMessage;
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.lockstep.runtime.EventLoop;
@@ -37,6 +40,14 @@ public final class GatewayMetrics {
                     .publishPercentiles(0.5, 0.99)
                     .distributionStatisticExpiry(Duration.ofSeconds(15))
                     .register(registry);
+        }
+
+        public ActivityMessage.OperationTotals getTotals() {
+            // A timer without recent samples reports 0.
+            @Nullable Long[] nanos = Arrays.stream(latency.takeSnapshot().percentileValues())
+                    .map(percentile -> percentile.value() > 0 ? Long.valueOf((long) percentile.value()) : null)
+                    .toArray(Long[]::new);
+            return new ActivityMessage.OperationTotals(count.sum(), nanos[0], nanos[1]);
         }
 
         /** Returns the value to pass to {@link #finish}. */

@@ -43,6 +43,8 @@ final class ActivityViews {
     static final String STATEMENT_COLUMNS =
             "userid oid, dbid oid, queryid int8, query text, calls int8, total_exec_time float8, "
                     + "max_exec_time float8, mean_exec_time float8, rows int8";
+    static final String TRAFFIC_COLUMNS =
+            "node_id int4, read_count int8, read_p50_ms float8, read_p99_ms float8, write_count int8, write_p50_ms float8, write_p99_ms float8";
 
     private static final String HIDDEN_QUERY = "<insufficient privilege>";
     private static final double NANOS_PER_MILLISECOND = 1e6;
@@ -79,6 +81,15 @@ final class ActivityViews {
                 .thenApply(_ -> sums.values().stream()
                         .map(totals -> describeStatement(session, totals))
                         .toList());
+    }
+
+    static LoopFuture<List<Object[]>> listTraffic(Session session) {
+        List<Object[]> rows = new ArrayList<>();
+        return callAll(session, new ActivityMessage.GetTraffic(), traffic -> rows.add(SystemViews.createRow(
+                        traffic.nodeId(),
+                        traffic.reads().count(), toMillis(traffic.reads().p50Nanos()), toMillis(traffic.reads().p99Nanos()),
+                        traffic.writes().count(), toMillis(traffic.writes().p50Nanos()), toMillis(traffic.writes().p99Nanos()))))
+                .thenApply(_ -> rows);
     }
 
     static LoopFuture<Void> resetStatements(Session session) {
@@ -283,6 +294,10 @@ final class ActivityViews {
 
     private static @Nullable Long findRoleOid(Session reader, String userName) {
         return SystemCatalog.findRoleOid(reader.lane().cluster().metadata().catalog(), userName);
+    }
+
+    private static @Nullable Double toMillis(@Nullable Long nanos) {
+        return nanos == null ? null : Double.valueOf(nanos / NANOS_PER_MILLISECOND);
     }
 
     private static @Nullable Long toTimestamp(long unixMicros) {

@@ -101,7 +101,7 @@ public final class SystemViews {
             .put(
                     "lockstep.view_builds",
                     defineRemote(
-                            "view_name text, generation int8, state text, rows_done int8, rows_total int8, failure text, read_error text",
+                            "view_name text, generation int8, state text, rows_done int8, rows_total int8, failure text, read_error text, read_cost int8",
                             SystemViews::listBuilds))
             .put(
                     "lockstep.audits",
@@ -111,6 +111,7 @@ public final class SystemViews {
             .put(
                     "lockstep.audit_status",
                     new Definition(parseColumns(AuditStatusView.COLUMNS), AuditStatusView::fetchRows))
+            .put("lockstep.traffic", new Definition(parseColumns(ActivityViews.TRAFFIC_COLUMNS), ActivityViews::listTraffic))
             .put(
                     "pg_catalog.pg_settings",
                     new Definition(
@@ -301,7 +302,8 @@ public final class SystemViews {
                                     .mapToLong(ReplicaProgress::rowsTotal)
                                     .sum(),
                             describeFailure(replicas.get(dataflow.id())),
-                            describeReadError(dataflow, replicas.get(dataflow.id())));
+                            describeReadError(dataflow, replicas.get(dataflow.id())),
+ replicas.get(dataflow.id()).stream().mapToLong(replica -> replica.progress().readCost()).sum());
                 });
     }
 

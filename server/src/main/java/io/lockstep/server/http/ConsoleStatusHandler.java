@@ -39,7 +39,7 @@ final class ConsoleStatusHandler implements HttpListener.Handler {
     /** Below the socket's timeout, so that the connection can still read the nodes afterwards. */
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
 
-    private static final Map<String, String> CONTROLLER_QUERIES = ImmutableMap.of(
+    private static final Map<String, String> CLUSTER_QUERIES = ImmutableMap.of(
             "positions",
             "SELECT view_name, shard_id, min(cut) AS cut, min(applied_index) AS applied_index, max(lag_ms) AS lag_ms,"
                     + " count(*) AS replica_count FROM lockstep.view_positions GROUP BY 1, 2 ORDER BY 1, 2",
@@ -48,20 +48,23 @@ final class ConsoleStatusHandler implements HttpListener.Handler {
             "audits",
             "SELECT * FROM lockstep.audits WHERE is_current ORDER BY finished_at DESC",
             "audit_status",
-            "SELECT * FROM lockstep.audit_status");
+            "SELECT * FROM lockstep.audit_status",
+            "traffic",
+            "SELECT * FROM lockstep.traffic",
+            "statements",
+            "SELECT query, sum(calls)::int8 AS calls, sum(total_exec_time) AS total_ms FROM pg_stat_statements"
+                    + " WHERE query !~ 'FROM (lockstep[.]|pg_stat_statements)' GROUP BY 1 ORDER BY 3 DESC LIMIT 200");
 
     private final HostAndPort sqlAddress;
-    private final MeterRegistry metrics;
 
     /** A request can wait for the SQL port for seconds, so these must leave connections for the health checks. */
     private final Semaphore requestPermits = new Semaphore(HttpListener.MAX_CONNECTION_COUNT / 2);
 
-    ConsoleStatusHandler(InetSocketAddress sqlAddress, MeterRegistry metrics) {
+    ConsoleStatusHandler(InetSocketAddress sqlAddress) {
         InetAddress host = sqlAddress.getAddress().isAnyLocalAddress()
                 ? InetAddress.getLoopbackAddress()
                 : sqlAddress.getAddress();
         this.sqlAddress = HostAndPort.fromParts(host.getHostAddress(), sqlAddress.getPort());
-        this.metrics = metrics;
     }
 
     @Override
@@ -91,20 +94,6 @@ final class ConsoleStatusHandler implements HttpListener.Handler {
 
     private Map<String, Object> collectStatus(Connection connection) throws SQLException {
         Map<String, Object> status = new LinkedHashMap<>();
-        for (String kind : List.of("read", "write")) {
-            String name = "lockstep.gateway." + kind;
-            status.put(
-                    kind + "_count", metrics.get(name + "s").functionCounter().count());
-            double p99Millis = metrics.get(name + ".latency")
-                    .timer()
-                    .takeSnapshot()
-                    .percentileValues()[1]
-                    .value(MILLISECONDS);
-            // A timer without recent samples reports 0.
-            if (p99Millis > 0) {
-                status.put(kind + "_p99_ms", p99Millis);
-            }
-        }
         try {
             addControllerStatus(connection, status);
         } catch (SQLException e) {
@@ -126,7 +115,7 @@ final class ConsoleStatusHandler implements HttpListener.Handler {
         try (Statement statement = connection.createStatement()) {
             statement.execute("SET statement_timeout = " + QUERY_TIMEOUT.toMillis());
         }
-        for (Map.Entry<String, String> query : CONTROLLER_QUERIES.entrySet()) {
+        for (Map.Entry<String, String> query : CLUSTER_QUERIES.entrySet()) {
             status.put(query.getKey(), queryRows(connection, query.getValue()));
         }
     }

@@ -36,7 +36,7 @@ public final class HttpService {
             BooleanSupplier readiness,
             PrometheusMeterRegistry metrics)
             throws IOException {
-        ConsoleStatusHandler status = new ConsoleStatusHandler(sqlAddress, metrics);
+        ConsoleStatusHandler status = new ConsoleStatusHandler(sqlAddress);
         new HttpListener(tls, request -> switch (request.path()) {
                     case "/metrics", "/metrics/" -> new Response(200, "text/plain; version=0.0.4", metrics.scrape());
                     case "/health/live", "/health/live/" -> Response.ofText(200, "live\n");

@@ -1,5 +1,10 @@
 package io.lockstep.testing.nestmarket;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import io.lockstep.testing.session.SqlSession;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -43,6 +48,31 @@ class BrowserIT extends BrowserTestBase {
         Files.write(
                 Commands.PROJECT_ROOT.resolve("testing/target/console.png"), browser.getScreenshotAs(OutputType.BYTES));
         cluster.startStoppedNodes();
+    }
+
+    @Test
+    void consoleShowsTheTrafficOfAnotherNode() throws Exception {
+        openConsole();
+        AtomicBoolean isRunning = new AtomicBoolean(true);
+        try (ExecutorService executor = Executors.newSingleThreadExecutor();
+                SqlSession session = new SqlSession(cluster.connect(1))) {
+            Future<?> client = executor.submit(() -> {
+                while (isRunning.get()) {
+                    session.execute("UPDATE sellers SET name = name || '' WHERE seller_id = 1", "SELECT * FROM product_page WHERE product_id = 1");
+                }
+                return null;
+            });
+            try {
+                waitForText(By.id("busiest-statements"), "UPDATE sellers");
+                waitForText(By.id("busiest-views"), "product_page 100%");
+                waitForText(By.id("nodes"), " ms");
+                assertThat(browser.findElement(By.id("busiest-shards")).getText()).isNotBlank();
+                assertThat(browser.findElement(By.id("nodes")).getText().lines().toList().get(1)).matches("1 up \\d+ [\\d.,]*[1-9].*");
+            } finally {
+                isRunning.set(false);
+            }
+            client.get();
+        }
     }
 
     @Test
