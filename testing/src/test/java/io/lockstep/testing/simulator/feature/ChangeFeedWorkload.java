@@ -91,7 +91,7 @@ final class ChangeFeedWorkload extends Workload {
             Response response = client.tryExecuteSql("COPY (SUBSCRIBE %s%s) TO STDOUT (FORMAT csv)"
                     .formatted(relation, completedCut == NO_CUT ? "" : " AFTER " + completedCut));
             checkState(!response.isSuccess(), "the feed of %s ended without an error", relation);
-            if (response.sqlState().equals("72000") || (response.sqlState().equals("57P03") && random.nextBoolean())) {
+            if (response.sqlState().equals("72000") || random.nextInt(3) == 0 || (response.sqlState().equals("57P03") && random.nextBoolean())) {
                 completedCut = NO_CUT;
             }
         }
