@@ -226,7 +226,8 @@ function updateCounters({ traffic = [], shards = [], builds = [], statements = [
     update(`reads ${row.node_id}`, row.read_count);
     update(`writes ${row.node_id}`, row.write_count);
   }
-  for (const shard of shards.filter((row) => row.leader_node_id !== null)) update(`commits ${shard.shard_id}`, shard.commit_index);
+  for (const shard of shards.filter((row) => row.leader_node_id !== null))
+    update(`commits ${shard.shard_id}`, shard.commit_index);
   for (const build of builds) update(`cost ${build.generation}`, build.read_cost);
   for (const statement of statements) {
     update(`calls ${statement.query}`, statement.calls);
@@ -307,10 +308,17 @@ function renderHistory({ shards = [], traffic = [] }) {
       sumRates(traffic.map((row) => `writes ${row.node_id}`)),
       sumRates(shards.map((shard) => `commits ${shard.shard_id}`)),
     ],
-    latencies: [findMaximum(traffic.map((row) => row.read_p99_ms)), findMaximum(traffic.map((row) => row.write_p99_ms))],
+    latencies: [
+      findMaximum(traffic.map((row) => row.read_p99_ms)),
+      findMaximum(traffic.map((row) => row.write_p99_ms)),
+    ],
   });
   samples.splice(0, samples.length - MAX_SAMPLE_COUNT);
-  renderChart("throughput", ["Reads", "Writes", "Shard commits"], samples.map(({ seconds, rates }) => [seconds, ...rates]));
+  renderChart(
+    "throughput",
+    ["Reads", "Writes", "Shard commits"],
+    samples.map(({ seconds, rates }) => [seconds, ...rates]),
+  );
   renderChart(
     "latency",
     ["Reads", "Writes"],

@@ -1,6 +1,5 @@
 package io.lockstep.controller;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.controller.ControllerCluster.Result;
@@ -11,6 +10,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.Table;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

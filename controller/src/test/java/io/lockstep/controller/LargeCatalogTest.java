@@ -196,8 +196,8 @@ class LargeCatalogTest {
 
         cluster.awaitValue(cluster.<Long>startCall(0, client -> client.openChangeFeed(1, List.of(table.id()), -1)));
         cluster.awaitValue(cluster.<Long>startCall(0, client -> client.openChangeFeed(3, List.of(small.id()), -1)));
-        SqlError error =
-                cluster.awaitError(cluster.<Long>startCall(0, client -> client.openChangeFeed(2, List.of(large.id()), -1)));
+        SqlError error = cluster.awaitError(
+                cluster.<Long>startCall(0, client -> client.openChangeFeed(2, List.of(large.id()), -1)));
         assertThat(error.message()).contains("the plans of all");
     }
 

@@ -184,8 +184,8 @@ class SchemaChangeTest {
         assertThat(tryLock(0, true)).isTrue();
         assertThat(tryLock(0, false)).isFalse();
         cluster.awaitValue(cluster.startAlterSystem("feed_retention_seconds", 1));
-        long feedId =
-                cluster.<Long>awaitValue(cluster.startCall(3, client -> client.openChangeFeed(1, List.of(table.id()), -1)));
+        long feedId = cluster.<Long>awaitValue(
+                cluster.startCall(3, client -> client.openChangeFeed(1, List.of(table.id()), -1)));
         cluster.runUntil(() -> cluster.getMetadata().dataflows().containsKey(feedId));
 
         cluster.crashNode(3);

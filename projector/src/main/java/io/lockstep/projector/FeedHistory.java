@@ -1,8 +1,10 @@
 package io.lockstep.projector;
 
-import java.util.ArrayDeque;
-import io.lockstep.protocol.cluster.ClusterMetadata;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import java.util.ArrayDeque;
+
 /** Decides from which cut on the change feeds of a node keep their output, so that subscribers can resume there. */
 final class FeedHistory {
     /** Below this, the shards' logs and the builds of views need the space more. */
@@ -18,7 +20,8 @@ final class FeedHistory {
     long advanceFirstNeededCut(ClusterMetadata metadata, long nowNanos, long usableDiskBytes) {
         long retainedCut = metadata.retainedCut().number();
         samples.addLast(new Sample(nowNanos, retainedCut));
-        while (nowNanos - samples.getFirst().timeNanos > SECONDS.toNanos(metadata.settings().feedRetentionSeconds())) {
+        while (nowNanos - samples.getFirst().timeNanos
+                > SECONDS.toNanos(metadata.settings().feedRetentionSeconds())) {
             expiredCut = samples.removeFirst().retainedCut;
         }
         return usableDiskBytes < MIN_USABLE_DISK_BYTES ? retainedCut : expiredCut;

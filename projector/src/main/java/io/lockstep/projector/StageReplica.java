@@ -99,7 +99,9 @@ final class StageReplica implements OperatorResources {
 
     /** Returns whether subscribers read the output of this stage. */
     boolean isFeedOutput() {
-        return definition.isChangeFeed() && id.toStreamId(0).equals(StreamId.ofViewPartition(definition.id(), 0, definition.projectorPartitions()));
+        return definition.isChangeFeed()
+                && id.toStreamId(0)
+                        .equals(StreamId.ofViewPartition(definition.id(), 0, definition.projectorPartitions()));
     }
 
     boolean hasDurableCheckpoint() {

@@ -63,8 +63,10 @@ final class Applier {
         try {
             int messageCount = 0;
             PgOutput.Message message = stream.peekMessage(POLL_TIMEOUT);
-            while (message != null && batchLsn < limitLsn && messageCount < MAX_BATCH_MESSAGE_COUNT
- && !writer.hasSentChanges()) {
+            while (message != null
+                    && batchLsn < limitLsn
+                    && messageCount < MAX_BATCH_MESSAGE_COUNT
+                    && !writer.hasSentChanges()) {
                 if (message instanceof PgOutput.Progress(long lsn)) {
                     stream.removeMessage();
                     batchLsn = Math.max(batchLsn, lsn);

@@ -1,30 +1,31 @@
 package io.lockstep.controller.leader;
 
-import io.lockstep.protocol.cluster.ControllerCommand;
-import io.lockstep.controller.state.CutChain;
-import java.util.stream.Stream;
-import java.util.Map;
-import io.lockstep.protocol.cluster.DataflowDefinition;
-import io.lockstep.controller.leader.state.UncommittedState;
-import io.lockstep.controller.leader.dataflow.BuildCoordinator;
-import io.lockstep.sql.catalog.Catalog;
-import java.util.List;
-import io.lockstep.protocol.cluster.Dataflow;
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
-import io.lockstep.protocol.cluster.Cut;
-import java.util.LinkedHashMap;
-import java.util.function.BooleanSupplier;
-import io.lockstep.sql.plan.FeedPlan;
-import io.lockstep.controller.leader.dataflow.DataflowSpec;
-import java.util.ArrayList;
-import io.lockstep.sql.SqlState;
-import io.lockstep.controller.leader.dataflow.DataflowPlacer;
-import io.lockstep.sql.SqlException;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.controller.leader.dataflow.BuildCoordinator;
+import io.lockstep.controller.leader.dataflow.DataflowPlacer;
+import io.lockstep.controller.leader.dataflow.DataflowSpec;
+import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.state.ControllerRecord.ChangeFeed;
 import io.lockstep.controller.state.ControllerRecord.Session;
+import io.lockstep.controller.state.CutChain;
+import io.lockstep.protocol.cluster.ControllerCommand;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.plan.FeedPlan;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The dataflows of change feeds. One outlives its subscribers by {@code feed_retention_seconds}, and its projectors keep the changes, so a
@@ -44,7 +45,12 @@ final class ChangeFeeds {
 
     private long checkedCatalogVersion = -1;
 
-    ChangeFeeds(UncommittedState uncommitted, CutChain committedCuts, BuildCoordinator builds, DataflowPlacer placer, SessionResources sessions) {
+    ChangeFeeds(
+            UncommittedState uncommitted,
+            CutChain committedCuts,
+            BuildCoordinator builds,
+            DataflowPlacer placer,
+            SessionResources sessions) {
         this.uncommitted = uncommitted;
         this.committedCuts = committedCuts;
         this.builds = builds;
@@ -55,12 +61,17 @@ final class ChangeFeeds {
     /** Returns a dataflow that has the changes after {@code afterCut} or, if that is negative, starts with a snapshot. */
     long openFeed(Session subscriber, List<Integer> relationIds, long afterCut) {
         superviseFeeds();
-        SessionResources.checkLimit(listFeeds().stream().mapToInt(feed -> feed.subscribers().size()).sum(), MAX_COUNT, "change feeds");
+        SessionResources.checkLimit(
+                listFeeds().stream().mapToInt(feed -> feed.subscribers().size()).sum(), MAX_COUNT, "change feeds");
         ChangeFeed running = afterCut > uncommitted.latestCut().number() ? null : findOldestFeed(relationIds, afterCut);
         if (running != null) {
             idleStartNanos.remove(running.key());
             uncommitted.put(new ChangeFeed(
-                    running.key(), relationIds, Stream.concat(running.subscribers().stream(), Stream.of(subscriber)).toList(), true));
+                    running.key(),
+                    relationIds,
+                    Stream.concat(running.subscribers().stream(), Stream.of(subscriber))
+                            .toList(),
+                    true));
             return running.key();
         }
         Cut startCut = afterCut < 0 ? uncommitted.latestCut() : findResumableCut(afterCut);
@@ -79,7 +90,8 @@ final class ChangeFeeds {
     /** Ends the subscription of {@code subscriber} to {@code dataflowId}, or to all feeds. */
     void closeFeed(Session subscriber, long dataflowId, boolean hasCompletedCut) {
         for (ChangeFeed feed : listFeeds()) {
-            if ((dataflowId == feed.key() || dataflowId == ControllerCommand.CloseChangeFeed.ALL_FEEDS) && feed.subscribers().contains(subscriber)) {
+            if ((dataflowId == feed.key() || dataflowId == ControllerCommand.CloseChangeFeed.ALL_FEEDS)
+                    && feed.subscribers().contains(subscriber)) {
                 removeSubscriber(feed, subscriber, hasCompletedCut);
             }
         }
@@ -89,15 +101,20 @@ final class ChangeFeeds {
         boolean hasNewCatalog = uncommitted.metadata().catalog().version() != checkedCatalogVersion;
         checkedCatalogVersion = uncommitted.metadata().catalog().version();
         long nowNanos = uncommitted.loop().nowNanos();
-        long retentionNanos = SECONDS.toNanos(uncommitted.metadata().current().settings().feedRetentionSeconds());
+        long retentionNanos =
+                SECONDS.toNanos(uncommitted.metadata().current().settings().feedRetentionSeconds());
         for (ChangeFeed feed : listFeeds()) {
             Dataflow dataflow = uncommitted.metadata().dataflows().get(feed.key());
             if (dataflow == null
                     || (hasNewCatalog && !isCurrent(feed, dataflow.definition()))
-                    || (feed.subscribers().isEmpty() && nowNanos - idleStartNanos.computeIfAbsent(feed.key(), _ -> nowNanos) > retentionNanos)) {
+                    || (feed.subscribers().isEmpty()
+                            && nowNanos - idleStartNanos.computeIfAbsent(feed.key(), _ -> nowNanos) > retentionNanos)) {
                 removeFeed(feed.key());
             } else {
-                feed.subscribers().stream().filter(sessions::isOrphaned).findFirst().ifPresent(orphan -> removeSubscriber(feed, orphan, true));
+                feed.subscribers().stream()
+                        .filter(sessions::isOrphaned)
+                        .findFirst()
+                        .ifPresent(orphan -> removeSubscriber(feed, orphan, true));
             }
         }
     }
@@ -139,7 +156,9 @@ final class ChangeFeeds {
 
     private @Nullable ChangeFeed findOldestFeed(List<Integer> relationIds, long maxStartCut) {
         return listFeeds().stream()
-                .filter(feed -> feed.relationIds().equals(relationIds) && getStartCut(feed) < Long.MAX_VALUE && getStartCut(feed) <= maxStartCut)
+                .filter(feed -> feed.relationIds().equals(relationIds)
+                        && getStartCut(feed) < Long.MAX_VALUE
+                        && getStartCut(feed) <= maxStartCut)
                 .min(Comparator.comparingLong(this::getStartCut))
                 .orElse(null);
     }
@@ -147,17 +166,25 @@ final class ChangeFeeds {
     /** Returns the maximum for a feed whose dataflow has failed. */
     private long getStartCut(ChangeFeed feed) {
         Dataflow dataflow = uncommitted.metadata().dataflows().get(feed.key());
-        return dataflow == null ? Long.MAX_VALUE : dataflow.definition().startCut().number();
+        return dataflow == null
+                ? Long.MAX_VALUE
+                : dataflow.definition().startCut().number();
     }
 
     /** A new dataflow scans the tables at that cut. It cannot tell whether later DDL has changed what its relations mean. */
     private Cut findResumableCut(long number) {
-        Cut cut = number < uncommitted.metadata().current().retainedCut().number() ? null : committedCuts.findCut(number);
-        if (cut == null || cut.catalogVersion() != uncommitted.metadata().catalog().version()) {
+        Cut cut =
+                number < uncommitted.metadata().current().retainedCut().number() ? null : committedCuts.findCut(number);
+        if (cut == null
+                || cut.catalogVersion() != uncommitted.metadata().catalog().version()) {
             throw new SqlException(
                             SqlState.SNAPSHOT_TOO_OLD,
                             "no feed of these relations has retained the changes after cut %d, and %s"
-                                    .formatted(number, cut == null ? "the tables' history lacks that cut" : "the schema has changed since"))
+                                    .formatted(
+                                            number,
+                                            cut == null
+                                                    ? "the tables' history lacks that cut"
+                                                    : "the schema has changed since"))
                     .withHint("Subscribe without AFTER to get a new snapshot.");
         }
         return cut;

@@ -1,22 +1,17 @@
 package io.lockstep.controller.leader;
 
-import java.util.List;
 import io.lockstep.controller.leader.dataflow.BuildCoordinator;
-import io.lockstep.controller.leader.dataflow.DataflowPlacer;
-import io.lockstep.controller.leader.dataflow.DataflowSpec;
 import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.state.ControllerRecord;
 import io.lockstep.controller.state.ControllerRecord.AdvisoryLock;
 import io.lockstep.controller.state.ControllerRecord.Outcome;
-import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.protocol.cluster.ControllerCommand;
-import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.ReadFreshness;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -27,17 +22,14 @@ final class CommandExecutor {
     private final UncommittedState uncommitted;
     private final BuildCoordinator builds;
     private final SessionResources sessions;
- private final ChangeFeeds feeds;
+    private final ChangeFeeds feeds;
 
     CommandExecutor(
-            UncommittedState uncommitted,
-            BuildCoordinator builds,
-            SessionResources sessions,
- ChangeFeeds feeds) {
+            UncommittedState uncommitted, BuildCoordinator builds, SessionResources sessions, ChangeFeeds feeds) {
         this.uncommitted = uncommitted;
         this.builds = builds;
         this.sessions = sessions;
- this.feeds = feeds;
+        this.feeds = feeds;
     }
 
     void execute(int nodeId, UUID requestId, ControllerCommand command) {

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lockstep.controller.leader.state.NodeTracker;
 import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.state.ControllerRecord.AdvisoryLock;
-import io.lockstep.controller.state.ControllerRecord.ChangeFeed;
 import io.lockstep.controller.state.ControllerRecord.Session;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.sql.SqlException;
@@ -14,7 +13,6 @@ import io.lockstep.sql.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 
 /** The advisory locks that client sessions own, and their release when a gateway disappears. */
 final class SessionResources {

@@ -1,6 +1,5 @@
 package io.lockstep.controller.state;
 
-import java.util.Objects;
 import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.sql.SqlError;
@@ -13,6 +12,7 @@ import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.UndoValidator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -150,7 +150,8 @@ public sealed interface ControllerRecord {
     }
 
     /** The change feed with dataflow id {@code key}. It {@code isResumable} once a subscriber may have completed a cut of it. */
-    record ChangeFeed(Long key, List<Integer> relationIds, List<Session> subscribers, boolean isResumable) implements ControllerRecord {
+    record ChangeFeed(Long key, List<Integer> relationIds, List<Session> subscribers, boolean isResumable)
+            implements ControllerRecord {
         public ChangeFeed {
             // Absent from the feeds that earlier releases stored.
             relationIds = Objects.requireNonNullElse(relationIds, List.of());

@@ -1,8 +1,5 @@
 package io.lockstep.gateway.feed;
 
-import io.lockstep.sql.catalog.Grant;
-import io.lockstep.sql.catalog.Privilege;
-import io.lockstep.sql.plan.FeedPlan;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -25,9 +22,12 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Grant;
+import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.FeedPlan;
 import io.lockstep.sql.plan.ResultColumn;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,7 +100,9 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
         queueMemory = session.connection().memory().createAllocation("the queued changes of a feed");
         plan = requireNonNull(FeedPlan.find(catalog, command.relationIds()));
         format = FeedDecoder.RowFormat.create(plan, catalog, session.settings().timeZone());
-        requiredGrants = command.relationIds().stream().map(id -> new Grant(id, Grant.Operation.SELECT)).toList();
+        requiredGrants = command.relationIds().stream()
+                .map(id -> new Grant(id, Grant.Operation.SELECT))
+                .toList();
         checkedCatalogVersion = catalog.version();
         startNanos = lane.loop().nowNanos();
         ClusterView cluster = lane.cluster();
@@ -301,14 +303,18 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
 
     private boolean isRelationUnchangedIn(Catalog catalog) {
         FeedPlan current = FeedPlan.find(catalog, command.relationIds());
-        return current != null && plan.relations().equals(current.relations()) && plan.matches(current.getName(), current.plan());
+        return current != null
+                && plan.relations().equals(current.relations())
+                && plan.matches(current.getName(), current.plan());
     }
 
     private OpenStream openStream(DataflowDefinition definition) {
         StreamId streamId = StreamId.ofViewPartition(dataflowId, 0, definition.projectorPartitions());
         Supplier<List<Integer>> producers =
                 () -> lane.cluster().metadata().getProjectorNodeIds(dataflowId, streamId.producerPartition());
-        long afterCut = Objects.requireNonNullElse(command.afterCut(), definition.startCut().number() - 1);
-        return new OpenStream(subscriber.subscribe(streamId, afterCut, producers, this), new FeedDecoder(definition, format));
+        long afterCut = Objects.requireNonNullElse(
+                command.afterCut(), definition.startCut().number() - 1);
+        return new OpenStream(
+                subscriber.subscribe(streamId, afterCut, producers, this), new FeedDecoder(definition, format));
     }
 }

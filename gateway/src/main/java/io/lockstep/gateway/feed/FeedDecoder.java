@@ -1,15 +1,5 @@
 package io.lockstep.gateway.feed;
 
-import java.time.ZoneId;
-import io.lockstep.sql.expression.Evaluator;
-import io.lockstep.sql.plan.Plans;
-import io.lockstep.sql.expression.ExpressionCompiler;
-import io.lockstep.sql.plan.FeedPlan;
-import io.lockstep.sql.function.PortableContext;
-import io.lockstep.sql.function.EvaluationContext;
-import java.util.function.UnaryOperator;
-import io.lockstep.sql.catalog.Catalog;
-import io.lockstep.sql.expression.ExpressionFactory;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -20,15 +10,25 @@ import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.expression.ExpressionFactory;
+import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.function.PortableContext;
+import io.lockstep.sql.plan.FeedPlan;
+import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.PackedRows;
 import io.lockstep.storage.RowCodec;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the frames of a feed's dataflow into rows of cut, change in multiplicity, and the relation's columns. */
@@ -53,10 +53,13 @@ final class FeedDecoder {
                     members.add(planColumns.get(relation.planColumns().get(i)));
                 }
                 outputs.add(ExpressionCompiler.compileAll(List.of(
-                        new Expression.Literal(relation.name(), SqlType.TEXT), factory.createCall("lockstep.json_build_row", members))));
+                        new Expression.Literal(relation.name(), SqlType.TEXT),
+                        factory.createCall("lockstep.json_build_row", members))));
             }
             return new RowFormat(
-                    List.of(ResultColumn.of("lockstep_relation", SqlType.TEXT), ResultColumn.of("lockstep_row", SqlType.JSON)),
+                    List.of(
+                            ResultColumn.of("lockstep_relation", SqlType.TEXT),
+                            ResultColumn.of("lockstep_row", SqlType.JSON)),
                     row -> Evaluator.evaluateAll(outputs.get(Math.toIntExact((long) row[0])), row, context));
         }
     }
@@ -82,7 +85,9 @@ final class FeedDecoder {
                 ValueCosts.chargeEncodedRow(change.valueLength());
                 PackedRows.chargeDecimalParsing(change.payload(), change.valueOffset(), change.valueLength());
                 Object[] spineRow = RowCodec.decode(change.payload(), change.valueOffset(), change.valueLength());
-                Object[] values = format.converter.apply(Arrays.stream(spineColumns).mapToObj(column -> spineRow[column]).toArray());
+                Object[] values = format.converter.apply(Arrays.stream(spineColumns)
+                        .mapToObj(column -> spineRow[column])
+                        .toArray());
                 Object[] row = createRow(frame.cut(), change.weight());
                 System.arraycopy(values, 0, row, LEADING_COLUMNS.size(), values.length);
                 rows.add(row);
@@ -96,7 +101,9 @@ final class FeedDecoder {
         for (ChangeReader change = new ChangeReader(frame.payload()); change.next(); ) {
             if (change.channel() == ChangeFormat.ERROR_CHANNEL) {
                 errorRowCount += change.weight();
-                lastError = change.weight() > 0 || lastError == null ? ChangeFormat.ERROR_CODEC.decode(change.copyValue()) : lastError;
+                lastError = change.weight() > 0 || lastError == null
+                        ? ChangeFormat.ERROR_CODEC.decode(change.copyValue())
+                        : lastError;
             }
         }
         // The count is negative if the subscriber has resumed at a cut with an error, which no feed has reported.

@@ -30,7 +30,11 @@ public final class ActivityService {
     private final IntFunction<@Nullable LaneBackend> backends;
     private final EventLoop loop;
 
-    private ActivityService(NodeRuntime runtime, ClientRegistry clients, GatewayMetrics metrics, IntFunction<@Nullable LaneBackend> backends) {
+    private ActivityService(
+            NodeRuntime runtime,
+            ClientRegistry clients,
+            GatewayMetrics metrics,
+            IntFunction<@Nullable LaneBackend> backends) {
         this.runtime = runtime;
         this.clients = clients;
         this.metrics = metrics;
@@ -39,7 +43,11 @@ public final class ActivityService {
     }
 
     /** Starts the service. {@code backends} is called on the loop with the given index. */
-    public static void start(NodeRuntime runtime, ClientRegistry clients, GatewayMetrics metrics, IntFunction<@Nullable LaneBackend> backends) {
+    public static void start(
+            NodeRuntime runtime,
+            ClientRegistry clients,
+            GatewayMetrics metrics,
+            IntFunction<@Nullable LaneBackend> backends) {
         ActivityService service = new ActivityService(runtime, clients, metrics, backends);
         service.loop.execute(() -> {
             var _ = RpcEndpoint.bind(
@@ -51,7 +59,10 @@ public final class ActivityService {
         switch (request) {
             case ActivityMessage.Signal signal -> responder.accept(clients.deliverSignal(signal));
             case ActivityMessage.GetTraffic _ ->
-                responder.accept(new ActivityMessage.Traffic(runtime.nodeId(), metrics.reads().getTotals(), metrics.writes().getTotals()));
+                responder.accept(new ActivityMessage.Traffic(
+                        runtime.nodeId(),
+                        metrics.reads().getTotals(),
+                        metrics.writes().getTotals()));
             case ActivityMessage.ListSessions _ ->
                 collectFromLoops(
                         0,

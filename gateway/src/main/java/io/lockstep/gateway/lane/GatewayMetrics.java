@@ -1,20 +1,20 @@
 package io.lockstep.gateway.lane;
 
-import java.util.Arrays;
-import io.lockstep.protocol.activity.ActivityMessage;
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.lockstep.protocol.activity.ActivityMessage;
 import io.lockstep.runtime.EventLoop;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The meters of a node's client traffic. Thread-safe. */
 public final class GatewayMetrics {
@@ -44,7 +44,8 @@ public final class GatewayMetrics {
 
         public ActivityMessage.OperationTotals getTotals() {
             // A timer without recent samples reports 0.
-            @Nullable Long[] nanos = Arrays.stream(latency.takeSnapshot().percentileValues())
+            @Nullable
+            Long[] nanos = Arrays.stream(latency.takeSnapshot().percentileValues())
                     .map(percentile -> percentile.value() > 0 ? Long.valueOf((long) percentile.value()) : null)
                     .toArray(Long[]::new);
             return new ActivityMessage.OperationTotals(count.sum(), nanos[0], nanos[1]);

@@ -85,10 +85,17 @@ final class ActivityViews {
 
     static LoopFuture<List<Object[]>> listTraffic(Session session) {
         List<Object[]> rows = new ArrayList<>();
-        return callAll(session, new ActivityMessage.GetTraffic(), traffic -> rows.add(SystemViews.createRow(
-                        traffic.nodeId(),
-                        traffic.reads().count(), toMillis(traffic.reads().p50Nanos()), toMillis(traffic.reads().p99Nanos()),
-                        traffic.writes().count(), toMillis(traffic.writes().p50Nanos()), toMillis(traffic.writes().p99Nanos()))))
+        return callAll(
+                        session,
+                        new ActivityMessage.GetTraffic(),
+                        traffic -> rows.add(SystemViews.createRow(
+                                traffic.nodeId(),
+                                traffic.reads().count(),
+                                toMillis(traffic.reads().p50Nanos()),
+                                toMillis(traffic.reads().p99Nanos()),
+                                traffic.writes().count(),
+                                toMillis(traffic.writes().p50Nanos()),
+                                toMillis(traffic.writes().p99Nanos()))))
                 .thenApply(_ -> rows);
     }
 

@@ -1,6 +1,5 @@
 package io.lockstep.gateway.query;
 
-import io.lockstep.protocol.cluster.DataflowDefinition;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableListMultimap;
@@ -18,6 +17,7 @@ import io.lockstep.protocol.cluster.ClusterStatus;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ReplicaProgress;
@@ -91,7 +91,9 @@ public final class SystemViews {
                     defineLocal(
                             "relation_name text, kind text, name text, message text",
                             SystemViews::listInvalidDefinitions))
-            .put("lockstep.change_feeds", defineLocal("relation_names text, start_cut int8", SystemViews::listChangeFeeds))
+            .put(
+                    "lockstep.change_feeds",
+                    defineLocal("relation_names text, start_cut int8", SystemViews::listChangeFeeds))
             .put("lockstep.settings", defineLocal("name text, setting int4", SystemViews::listSettings))
             .put(
                     "lockstep.view_positions",
@@ -111,7 +113,9 @@ public final class SystemViews {
             .put(
                     "lockstep.audit_status",
                     new Definition(parseColumns(AuditStatusView.COLUMNS), AuditStatusView::fetchRows))
-            .put("lockstep.traffic", new Definition(parseColumns(ActivityViews.TRAFFIC_COLUMNS), ActivityViews::listTraffic))
+            .put(
+                    "lockstep.traffic",
+                    new Definition(parseColumns(ActivityViews.TRAFFIC_COLUMNS), ActivityViews::listTraffic))
             .put(
                     "pg_catalog.pg_settings",
                     new Definition(
@@ -303,7 +307,9 @@ public final class SystemViews {
                                     .sum(),
                             describeFailure(replicas.get(dataflow.id())),
                             describeReadError(dataflow, replicas.get(dataflow.id())),
- replicas.get(dataflow.id()).stream().mapToLong(replica -> replica.progress().readCost()).sum());
+                            replicas.get(dataflow.id()).stream()
+                                    .mapToLong(replica -> replica.progress().readCost())
+                                    .sum());
                 });
     }
 

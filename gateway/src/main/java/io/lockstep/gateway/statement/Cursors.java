@@ -110,7 +110,8 @@ final class Cursors {
     static LoopFuture<Void> subscribe(Session session, Portal portal, Catalog catalog, Command.Subscribe command) {
         session.coordinator().checkOutsideBlock("SUBSCRIBE");
         TableLocks tableLocks = session.schema().tableLocks();
-        TableLock conflict = tableLocks.findConflict(catalog, lock -> command.relationIds().stream().anyMatch(id -> lock.blocksFeed(catalog, id)));
+        TableLock conflict = tableLocks.findConflict(
+                catalog, lock -> command.relationIds().stream().anyMatch(id -> lock.blocksFeed(catalog, id)));
         if (conflict != null) {
             // The statement is bound again, because a rollback may give the name back to another relation.
             return tableLocks

@@ -16,7 +16,8 @@ public sealed interface ActivityMessage extends Message {
     record Traffic(int nodeId, OperationTotals reads, OperationTotals writes) implements ActivityMessage {}
 
     /** The count since the node started, and the latencies of a sample of the last 15 s, which are null without one. */
-    record OperationTotals(long count, @Nullable Long p50Nanos, @Nullable Long p99Nanos) {}
+    record OperationTotals(
+            long count, @Nullable Long p50Nanos, @Nullable Long p99Nanos) {}
 
     record ListStatements(boolean resetsCounters) implements ActivityMessage, RpcRequest<Statements> {}
 

@@ -149,7 +149,7 @@ public record ClusterSettings(
                 fields[8],
                 fields[9],
                 fields[10],
- fields[11],
+                fields[11],
                 chosenViewPartitions,
                 chosenProjectorPartitions,
                 freshness);

@@ -137,26 +137,28 @@ public final class ControllerClient {
      * @param startCut the cut after which the subscriber needs the changes, or -1 for a snapshot at the latest
      */
     public LoopFuture<Long> openChangeFeed(long sessionId, List<Integer> relationIds, long startCut) {
-        var request =
-                createRequest(createRequestId(), new ControllerCommand.OpenChangeFeed(sessionId, relationIds, startCut));
+        var request = createRequest(
+                createRequestId(), new ControllerCommand.OpenChangeFeed(sessionId, relationIds, startCut));
         return send(request).whenComplete((_, failure) -> {
             if (isOutcomeUnknown(failure)) {
-                sendUntilResolved(request).addCallbacks(dataflowId -> closeChangeFeed(sessionId, dataflowId, false), cause -> {
-                    if (isOutcomeEvicted(cause)) {
-                        closeChangeFeed(sessionId, ControllerCommand.CloseChangeFeed.ALL_FEEDS, false);
-                    }
-                });
+                sendUntilResolved(request)
+                        .addCallbacks(dataflowId -> closeChangeFeed(sessionId, dataflowId, false), cause -> {
+                            if (isOutcomeEvicted(cause)) {
+                                closeChangeFeed(sessionId, ControllerCommand.CloseChangeFeed.ALL_FEEDS, false);
+                            }
+                        });
             }
         });
     }
 
     /** Ends a subscription of {@code sessionId}, retrying until the controller confirms. One that {@code hasCompletedCut} stays resumable. */
     public void closeChangeFeed(long sessionId, long dataflowId, boolean hasCompletedCut) {
-        execute(new ControllerCommand.CloseChangeFeed(sessionId, dataflowId, hasCompletedCut)).addCallback((_, failure) -> {
-            if (failure != null) {
-                closeChangeFeed(sessionId, dataflowId, hasCompletedCut);
-            }
-        });
+        execute(new ControllerCommand.CloseChangeFeed(sessionId, dataflowId, hasCompletedCut))
+                .addCallback((_, failure) -> {
+                    if (failure != null) {
+                        closeChangeFeed(sessionId, dataflowId, hasCompletedCut);
+                    }
+                });
     }
 
     public LoopFuture<Void> recordAudit(AuditRecord audit) {

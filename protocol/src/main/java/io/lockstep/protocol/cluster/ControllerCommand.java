@@ -1,8 +1,8 @@
 package io.lockstep.protocol.cluster;
 
-import java.util.List;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.ChangePreconditions;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,6 @@
 package io.lockstep.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
@@ -14,7 +13,6 @@ import io.lockstep.client.DatabaseUrl;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.server.http.HttpListener.Request;
 import io.lockstep.server.http.HttpListener.Response;
-import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

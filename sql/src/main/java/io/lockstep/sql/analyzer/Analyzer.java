@@ -1,6 +1,5 @@
 package io.lockstep.sql.analyzer;
 
-import java.util.concurrent.locks.Lock;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Grant;
@@ -95,7 +94,8 @@ public final class Analyzer {
                         export.options()));
             case Statement.Subscribe subscribe -> {
                 List<Integer> relationIds = subscribe.relations().stream()
-                        .map(name -> analysis.getRelations().getStoredRelation(name).id())
+                        .map(name ->
+                                analysis.getRelations().getStoredRelation(name).id())
                         .distinct()
                         .sorted()
                         .toList();

@@ -1,20 +1,23 @@
 package io.lockstep.sql.plan;
 
-import java.util.stream.IntStream;
-import java.util.Map;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
-import java.util.List;
-import io.lockstep.sql.expression.Expression;
-import java.util.HashMap;
-import io.lockstep.sql.catalog.View;
-import java.util.stream.Collectors;
-import io.lockstep.sql.catalog.CatalogObject;
-import io.lockstep.sql.type.SqlType;
-import org.jspecify.annotations.Nullable;
-import io.lockstep.sql.catalog.Table;
-import java.util.Arrays;
-import java.util.ArrayList;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The rows of a change feed. With several relations, the first column has the index of a row's relation, and the relations share the
  * other columns by type, so that a row is about as wide as the widest relation.
@@ -33,7 +36,8 @@ public record FeedPlan(Plan plan, List<Relation> relations) {
             CatalogObject relation = catalog.findRelation(id);
             switch (relation) {
                 case Table table -> {
-                    // Older rows keep the values of dropped columns, which would count as changes without the projection.
+                    // Older rows keep the values of dropped columns, which would count as changes without the
+                    // projection.
                     Plan scan = new Plan.TableScan(table, table.getVisibleColumns());
                     inputs.add(new Plan.Project(scan, Plans.getColumnReferences(scan)));
                 }
@@ -43,7 +47,9 @@ public record FeedPlan(Plan plan, List<Relation> relations) {
                 }
             }
             relations.add(new Relation(
-                    relation.name(), catalog.getColumns(id), assignColumns(inputs.getLast().types(), types, firstSharedColumn)));
+                    requireNonNull(relation).name(),
+                    catalog.getColumns(id),
+                    assignColumns(inputs.getLast().types(), types, firstSharedColumn)));
         }
         if (inputs.size() == 1) {
             return new FeedPlan(inputs.getFirst(), relations);
@@ -63,7 +69,8 @@ public record FeedPlan(Plan plan, List<Relation> relations) {
      * them without producing row changes. A feed resumes by name, so a rename counts too.
      */
     public boolean matches(String otherName, Plan otherPlan) {
-        return getName().equals(otherName) && Arrays.equals(Plans.computeFingerprint(plan), Plans.computeFingerprint(otherPlan));
+        return getName().equals(otherName)
+                && Arrays.equals(Plans.computeFingerprint(plan), Plans.computeFingerprint(otherPlan));
     }
 
     /** Gives each of {@code inputTypes} another column of its type, and adds to {@code types} those that it lacks. */

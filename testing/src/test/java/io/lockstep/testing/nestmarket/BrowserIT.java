@@ -1,21 +1,21 @@
 package io.lockstep.testing.nestmarket;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import io.lockstep.testing.session.SqlSession;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
 import io.lockstep.testing.process.Commands;
+import io.lockstep.testing.session.SqlSession;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -58,7 +58,9 @@ class BrowserIT extends BrowserTestBase {
                 SqlSession session = new SqlSession(cluster.connect(1))) {
             Future<?> client = executor.submit(() -> {
                 while (isRunning.get()) {
-                    session.execute("UPDATE sellers SET name = name || '' WHERE seller_id = 1", "SELECT * FROM product_page WHERE product_id = 1");
+                    session.execute(
+                            "UPDATE sellers SET name = name || '' WHERE seller_id = 1",
+                            "SELECT * FROM product_page WHERE product_id = 1");
                 }
                 return null;
             });
@@ -66,8 +68,14 @@ class BrowserIT extends BrowserTestBase {
                 waitForText(By.id("busiest-statements"), "UPDATE sellers");
                 waitForText(By.id("busiest-views"), "product_page 100%");
                 waitForText(By.id("nodes"), " ms");
-                assertThat(browser.findElement(By.id("busiest-shards")).getText()).isNotBlank();
-                assertThat(browser.findElement(By.id("nodes")).getText().lines().toList().get(1)).matches("1 up \\d+ [\\d.,]*[1-9].*");
+                assertThat(browser.findElement(By.id("busiest-shards")).getText())
+                        .isNotBlank();
+                assertThat(browser.findElement(By.id("nodes"))
+                                .getText()
+                                .lines()
+                                .toList()
+                                .get(1))
+                        .matches("1 up \\d+ [\\d.,]*[1-9].*");
             } finally {
                 isRunning.set(false);
             }

@@ -1,7 +1,5 @@
 package io.lockstep.testing.session;
 
-import org.postgresql.copy.CopyOut;
-import org.postgresql.PGConnection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 
 /** Grants on relations, and the defaults of a user's sessions. */
 final class GrantIT extends TwoSessionFixture {
@@ -107,9 +107,16 @@ final class GrantIT extends TwoSessionFixture {
 
     @Test
     void revokeEndsARunningFeed() throws Exception {
-        first.execute("CREATE TABLE secrets (id int PRIMARY KEY)", "CREATE USER subscriber PASSWORD 'right'", "GRANT SELECT ON secrets TO subscriber");
+        first.execute(
+                "CREATE TABLE secrets (id int PRIMARY KEY)",
+                "CREATE USER subscriber PASSWORD 'right'",
+                "GRANT SELECT ON secrets TO subscriber");
         try (SqlSession subscriber = connectAs("subscriber")) {
-            CopyOut feed = subscriber.connection().unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (SUBSCRIBE secrets) TO STDOUT (FORMAT csv)");
+            CopyOut feed = subscriber
+                    .connection()
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut("COPY (SUBSCRIBE secrets) TO STDOUT (FORMAT csv)");
             feed.readFromCopy();
 
             first.execute("REVOKE SELECT ON secrets FROM subscriber", "INSERT INTO secrets VALUES (42)");

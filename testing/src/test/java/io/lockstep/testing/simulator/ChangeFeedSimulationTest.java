@@ -146,7 +146,8 @@ class ChangeFeedSimulationTest extends ScriptedSimulationBase {
             session.execute("INSERT INTO t VALUES (" + key + ")");
             runForSeconds(10);
         }
-        assertThat(session.query("COPY (SUBSCRIBE t AFTER " + firstCut + ") TO STDOUT")).isEqualTo("ERROR 72000");
+        assertThat(session.query("COPY (SUBSCRIBE t AFTER " + firstCut + ") TO STDOUT"))
+                .isEqualTo("ERROR 72000");
 
         subscriber.close();
         runForSeconds(90);
@@ -169,7 +170,8 @@ class ChangeFeedSimulationTest extends ScriptedSimulationBase {
         session.execute("ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t");
 
         for (int attempt = 0; attempt < 2; attempt++) {
-            assertThat(session.query("COPY (SUBSCRIBE t AFTER " + completedCut + ") TO STDOUT")).isEqualTo("ERROR 72000");
+            assertThat(session.query("COPY (SUBSCRIBE t AFTER " + completedCut + ") TO STDOUT"))
+                    .isEqualTo("ERROR 72000");
         }
         assertThat(countDataflows()).isZero();
     }
@@ -193,13 +195,16 @@ class ChangeFeedSimulationTest extends ScriptedSimulationBase {
         assertThat(changes).contains("1,a,{k:1,at:2024-03-05T10:00:00+00:00,size:small}", "1,total,{count:0}");
         changes.clear();
 
-        session.execute("CREATE SEQUENCE unrelated", "BEGIN; DELETE FROM a; INSERT INTO b VALUES ('x', 2, NULL); COMMIT");
+        session.execute(
+                "CREATE SEQUENCE unrelated", "BEGIN; DELETE FROM a; INSERT INTO b VALUES ('x', 2, NULL); COMMIT");
         subscribe(new SqlClient(cluster, 1), "total, b, a AFTER " + completedCut);
         runForSeconds(2);
 
         changes.replaceAll(change -> change.replace("\"", ""));
-        assertThat(changes.subList(0, 2)).containsExactlyInAnyOrder("-1,a,{k:1,at:2024-03-05T10:00:00+00:00,size:small}", "-1,total,{count:0}");
-        assertThat(changes.subList(2, changes.size())).containsExactlyInAnyOrder("1,b,{name:x,k:2,a:null}", "1,total,{count:1}");
+        assertThat(changes.subList(0, 2))
+                .containsExactlyInAnyOrder("-1,a,{k:1,at:2024-03-05T10:00:00+00:00,size:small}", "-1,total,{count:0}");
+        assertThat(changes.subList(2, changes.size()))
+                .containsExactlyInAnyOrder("1,b,{name:x,k:2,a:null}", "1,total,{count:1}");
     }
 
     private int countDataflows() {

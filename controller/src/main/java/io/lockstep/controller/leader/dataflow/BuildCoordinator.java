@@ -1,6 +1,5 @@
 package io.lockstep.controller.leader.dataflow;
 
-import io.lockstep.sql.plan.Plan;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -25,6 +24,7 @@ import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.UndoValidator;
 import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.plan.Plan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,6 +1,5 @@
 package io.lockstep.controller.leader.dataflow;
 
-import io.lockstep.sql.plan.Plan;
 import com.google.common.base.Suppliers;
 import io.lockstep.controller.leader.state.MetadataEditor;
 import io.lockstep.controller.leader.state.UncommittedState;
@@ -16,6 +15,7 @@ import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.DefinitionSizes;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.plan.Plan;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -165,8 +165,7 @@ final class CatalogLimits {
         DefinitionSizes.Size current = DefinitionSizes.Size.EMPTY;
         for (Dataflow dataflow : metadata.current().dataflows().values()) {
             if (dataflow.definition().isChangeFeed()) {
-                current =
-                        current.plus(sizes.measurePlan(dataflow.definition().plan()));
+                current = current.plus(sizes.measurePlan(dataflow.definition().plan()));
             }
         }
         return current;

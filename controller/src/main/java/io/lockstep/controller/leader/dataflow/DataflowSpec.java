@@ -1,6 +1,5 @@
 package io.lockstep.controller.leader.dataflow;
 
-import io.lockstep.sql.plan.FeedPlan;
 import com.google.common.collect.Lists;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -15,6 +14,7 @@ import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.ComputedIndex;
+import io.lockstep.sql.plan.FeedPlan;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
@@ -63,7 +63,8 @@ public record DataflowSpec(
 
     /** Nothing stores the rows of a feed, so they need no index key, whose length is limited. */
     public static DataflowSpec createChangeFeed(int firstRelationId, FeedPlan feed) {
-        return new DataflowSpec(firstRelationId, feed.getName(), DataflowDefinition.CHANGE_FEED_INDEX_ID, feed.plan(), List.of(), true);
+        return new DataflowSpec(
+                firstRelationId, feed.getName(), DataflowDefinition.CHANGE_FEED_INDEX_ID, feed.plan(), List.of(), true);
     }
 
     private static DataflowSpec create(Catalog catalog, int relationId, int indexId, List<SortKey> keys) {

@@ -83,7 +83,8 @@ final class ChangeFeedWorkload extends Workload {
                 minVersions = table.getAcknowledgedVersions();
                 client.executeSql("SET lockstep.read_consistency = 'latest'", "SELECT * FROM published_versions");
             }
-            // A feed that has lost its projectors cannot be resumed after DDL, or once the shards have truncated their logs.
+            // A feed that has lost its projectors cannot be resumed after DDL, or once the shards have truncated their
+            // logs.
             client.allowErrors("57014", "57P03", "72000");
             client.executeSql("SET statement_timeout = " + random.nextInt(1, 2500 * context.faults.getTimeScale()));
             client.connection().setCopyListener(this::onRow);
@@ -91,7 +92,9 @@ final class ChangeFeedWorkload extends Workload {
             Response response = client.tryExecuteSql("COPY (SUBSCRIBE %s%s) TO STDOUT (FORMAT csv)"
                     .formatted(relation, completedCut == NO_CUT ? "" : " AFTER " + completedCut));
             checkState(!response.isSuccess(), "the feed of %s ended without an error", relation);
-            if (response.sqlState().equals("72000") || random.nextInt(3) == 0 || (response.sqlState().equals("57P03") && random.nextBoolean())) {
+            if (response.sqlState().equals("72000")
+                    || random.nextInt(3) == 0
+                    || (response.sqlState().equals("57P03") && random.nextBoolean())) {
                 completedCut = NO_CUT;
             }
         }
