@@ -12,6 +12,7 @@ import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.syntax.FromItem;
+import io.lockstep.sql.syntax.QuerySyntax;
 import io.lockstep.sql.syntax.RelationName;
 import io.lockstep.sql.syntax.TableAlias;
 import io.lockstep.sql.syntax.Term;
@@ -136,7 +137,8 @@ final class FromBinder {
     private static boolean checkLateralReferences(Source input, List<Expression> references, String itemName) {
         BitSet columns = Expressions.addReferencedColumns(new BitSet(), references);
         if (columns.length() > input.plan().types().size()) {
-            throw SqlException.unsupported("a lateral reference of " + itemName + " in an outer, USING or nested join");
+            throw SqlException.unsupported(
+                    "a lateral reference of " + itemName + " in a right, full, USING or nested join");
         }
         return !columns.isEmpty();
     }
@@ -232,6 +234,32 @@ final class FromBinder {
                         fields.size() == 1 ? List.of(fields.getFirst().asWholeRow()) : fields));
     }
 
+    /** Left-joins a function that reads {@code input}. With ON true, an empty array gets one element, which a view can maintain. */
+    private Source bindOuterFunction(Source input, FromItem.TableFunction function, FromItem.Joined join) {
+        List<Expression> arrays = bindArrays(
+                function.call(), new TermBinder(analysis, scope.withFields(input.fields()), "functions in FROM"));
+        if (!(join.condition() instanceof Term.Constant constant
+                        && constant.value().equals(Expressions.TRUE))
+                || arrays.size() > 1
+                || Expressions.callsVolatileFunction(arrays.getFirst())) {
+            String name = function.alias() == null
+                    ? function.call().getUnqualifiedName()
+                    : function.alias().name();
+            return bindLateral(
+                    input,
+                    new FromItem.Derived(
+                            QuerySyntax.Select.selectAll(function),
+                            /* isLateral= */ true,
+                            new TableAlias(name, List.of())),
+                    join);
+        }
+        Source rows = bindFunction(input, function);
+        markOuterJoined(
+                rows.fields().subList(input.fields().size(), rows.fields().size()));
+        return new Source(
+                SetReturningFunctions.keepEmptyArrays(analysis.getFactory(), (Plan.Unnest) rows.plan()), rows.fields());
+    }
+
     /** Returns one array with the values of each result column of {@code call}. */
     private List<Expression> bindArrays(Term.Call call, TermBinder terms) {
         if (call.name().equals("unnest") && call.arguments().size() > 1) {
@@ -274,6 +302,13 @@ final class FromBinder {
                 && join.usingColumns().isEmpty()) {
             Source product = bindFunction(left, function);
             return new Source(new Plan.Filter(product.plan(), bindCondition(join, product.fields())), product.fields());
+        }
+        if (join.right() instanceof FromItem.TableFunction function
+                && join.type() == FromItem.JoinType.LEFT
+                && !join.isNatural()
+                && join.usingColumns().isEmpty()
+                && checkLateralReferences(left, function.call())) {
+            return bindOuterFunction(left, function, join);
         }
         if (join.right() instanceof FromItem.Derived derived
                 && derived.isLateral()

@@ -16,13 +16,11 @@ import io.lockstep.sql.plan.Repeatability;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.TieBreaker;
 import io.lockstep.sql.syntax.QuerySyntax;
-import io.lockstep.sql.syntax.SelectItem;
 import io.lockstep.sql.syntax.SortItem;
 import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -30,15 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds query expressions in a scope that has no fields of its own. */
 final class QueryBinder {
-    private static final QuerySyntax.Select SELECT_ALL = new QuerySyntax.Select(
-            false,
-            List.of(),
-            List.of(new SelectItem(new Term.Star(null), null)),
-            null,
-            null,
-            List.of(),
-            null,
-            Map.of());
+    private static final QuerySyntax.Select SELECT_ALL = QuerySyntax.Select.selectAll(null);
 
     private final Analysis analysis;
     private final ExpressionFactory factory;

@@ -105,4 +105,22 @@ final class SetReturningFunctions {
         }
         return factory.createOperator("[]", row, new Expression.Literal(position, SqlType.INTEGER));
     }
+
+    /** Returns {@code unnest} with one row of nulls for each array that is empty or null. */
+    static Plan keepEmptyArrays(ExpressionFactory factory, Plan.Unnest unnest) {
+        Expression array = unnest.array();
+        Expression hasElements = factory.createOperator(
+                ">", factory.createCall("cardinality", List.of(array)), new Expression.Literal(0L, SqlType.INTEGER));
+        Expression oneNull = new Expression.ArrayConstructor(
+                List.of(new Expression.Literal(null, array.type().elementType())), array.type());
+        Plan rows = new Plan.Unnest(
+                unnest.input(), new Expression.Case(List.of(hasElements), List.of(array), oneNull, array.type()));
+        List<Expression> columns = new ArrayList<>(Plans.getColumnReferences(rows));
+        columns.add(new Expression.Case(
+                List.of(hasElements),
+                List.of(columns.removeLast()),
+                new Expression.Literal(null, SqlType.BIGINT),
+                SqlType.BIGINT));
+        return new Plan.Project(rows, columns);
+    }
 }

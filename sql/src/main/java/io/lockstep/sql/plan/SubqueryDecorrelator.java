@@ -1,14 +1,17 @@
 package io.lockstep.sql.plan;
 
+import com.google.common.collect.Lists;
 import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +90,7 @@ final class SubqueryDecorrelator {
     }
 
     private static Plan convertFilters(Plan plan) {
-        Plan node = Plans.mapInputs(plan, SubqueryDecorrelator::convertFilters);
+        Plan node = Plans.mapInputs(moveOutOfJoinCondition(plan), SubqueryDecorrelator::convertFilters);
         if (!(node instanceof Plan.Filter filter)) {
             return node;
         }
@@ -106,6 +109,58 @@ final class SubqueryDecorrelator {
             }
         }
         return Plans.addFilter(result, pendingConjuncts);
+    }
+
+    /** Moves the subqueries in the condition of an inner join to a filter above it, and those of an outer join to the input that they read. */
+    private static Plan moveOutOfJoinCondition(Plan plan) {
+        if (!(plan instanceof Plan.Join join && Expressions.containsSubquery(join.residual()))) {
+            return plan;
+        }
+        if (join.kind() == Plan.JoinKind.INNER) {
+            return new Plan.Filter(
+                    new Plan.Join(
+                            join.kind(),
+                            join.left(),
+                            join.right(),
+                            join.leftKeys(),
+                            join.rightKeys(),
+                            Expressions.TRUE),
+                    join.residual());
+        }
+        int leftWidth = join.left().types().size();
+        List<Expression> left = new ArrayList<>(Plans.getColumnReferences(join.left()));
+        List<Expression> right = Lists.newArrayList(
+                Plans.getColumnReferences(join).subList(leftWidth, join.types().size()));
+        Expressions.forEachNode(join.residual(), node -> {
+            BitSet columns = node instanceof Expression.Subquery ? Expressions.getReferencedColumns(node) : null;
+            if (columns != null && (columns.length() <= leftWidth || columns.nextSetBit(0) >= leftWidth)) {
+                (columns.length() <= leftWidth ? left : right).add(node);
+            }
+        });
+        List<Expression> joinedRow =
+                Stream.concat(left.stream(), right.stream()).toList();
+        if (joinedRow.size() == join.types().size()) {
+            return plan;
+        }
+        return new Plan.Project(
+                new Plan.Join(
+                        join.kind(),
+                        new Plan.Project(join.left(), left),
+                        new Plan.Project(
+                                join.right(),
+                                Plans.mapAll(
+                                        right, value -> Expressions.remapColumns(value, column -> column - leftWidth))),
+                        join.leftKeys(),
+                        join.rightKeys(),
+                        selectFrom(joinedRow, join.residual())),
+                Plans.mapAll(Plans.getColumnReferences(join), column -> selectFrom(joinedRow, column)));
+    }
+
+    /** Replaces each part of {@code expression} that is one of {@code values} by the column at its index. */
+    private static Expression selectFrom(List<Expression> values, Expression expression) {
+        return values.contains(expression)
+                ? new Expression.Column(values.indexOf(expression), expression.type())
+                : Expressions.mapChildren(expression, child -> selectFrom(values, child));
     }
 
     private @Nullable Plan convertConjunct(Plan input, Expression conjunct) {

@@ -17,7 +17,20 @@ public sealed interface QuerySyntax {
             List<Term> groupBy,
             @Nullable Term having,
             Map<String, WindowSyntax> windows)
-            implements QuerySyntax {}
+            implements QuerySyntax {
+        /** Returns {@code SELECT * FROM from}. */
+        public static Select selectAll(@Nullable FromItem from) {
+            return new Select(
+                    false,
+                    List.of(),
+                    List.of(new SelectItem(new Term.Star(null), null)),
+                    from,
+                    null,
+                    List.of(),
+                    null,
+                    Map.of());
+        }
+    }
 
     record ValuesList(List<List<Term>> rows) implements QuerySyntax {}
 

@@ -51,7 +51,7 @@ final class AnalyzerTest {
             SELECT age(at) FROM o | function age
             SELECT to_char(id, '999') FROM p | function to_char
             SELECT name::inet FROM p | type inet
-            SELECT (SELECT 1 FROM o LEFT JOIN generate_series(1, id) g ON true) FROM p | lateral reference
+            SELECT (SELECT 1 FROM o RIGHT JOIN generate_series(1, id) g ON true) FROM p | lateral reference
             CREATE TABLE n (id bpchar PRIMARY KEY) | character without a length
             SELECT 1 FROM o WHERE (cid, id) IN (SELECT 1, 2) | row value
             UPDATE o SET pid = 1 RETURNING (SELECT name FROM p WHERE p.id = pid) | subquery

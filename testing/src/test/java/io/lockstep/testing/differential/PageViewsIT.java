@@ -33,6 +33,11 @@ class PageViewsIT {
             SELECT p.id, t.rid FROM p, LATERAL (SELECT id AS rid FROM r WHERE pid = p.id AND votes > 0 ORDER BY id LIMIT 2 OFFSET 1) t;
             SELECT p.id, t.* FROM p LEFT JOIN LATERAL (SELECT count(*) c, max(votes) m FROM r WHERE pid = p.id) t ON c < 4;
             SELECT p.id, t.* FROM p JOIN LATERAL (SELECT body, count(*) c FROM r WHERE pid = p.id GROUP BY 1) t ON c > 1;
+            SELECT p.id, t.* FROM p LEFT JOIN LATERAL unnest(tags) WITH ORDINALITY t (tag, n) ON true;
+            SELECT p.id, r.id AS rid FROM p JOIN r ON r.pid = p.id AND r.votes < (SELECT count(*) FROM r q WHERE q.pid = p.id AND q.body = r.body);
+            SELECT p.id, r.id AS rid FROM p LEFT JOIN r ON r.pid = p.id AND EXISTS (SELECT FROM p q WHERE q.price = r.votes)
+                AND r.votes >= (SELECT avg(votes) FROM r q WHERE q.pid = p.id);
+            SELECT p.id, r.id AS rid FROM p FULL JOIN r ON r.pid = p.id AND r.votes = (SELECT max(votes) FROM r);
             SELECT p.id, t.x FROM p CROSS JOIN LATERAL (SELECT p.price + 1 AS x) t;
             SELECT id, (SELECT avg(votes) FROM r WHERE pid = p.id), (SELECT count(*) + p.price FROM r WHERE pid = p.id AND votes > 1) c FROM p;
             SELECT id, (SELECT price FROM p WHERE p.id = r.pid), (SELECT max(price) FROM p) m FROM r;
