@@ -1,12 +1,8 @@
 package io.lockstep.controller.leader;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.lockstep.controller.leader.state.NodeTracker;
 import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.state.ControllerState;
-import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.ReadFreshness;
 import io.lockstep.runtime.Message;
@@ -14,31 +10,18 @@ import java.util.UUID;
 
 /** Tells gateways the latest cut for their reads, and keeps the cluster's {@link ReadFreshness} true to what it has told them. */
 final class CutConfirmations {
-    private static final long RATE_WINDOW_NANOS = MILLISECONDS.toNanos(500);
-
-    // A bound delays each write by more than it speeds up a read, so it is used only while reads dominate.
-    private static final int MIN_READS_PER_WINDOW = 250;
-    private static final int MIN_READS_PER_WRITE = 3;
-    private static final int BOUND_RETENTION_WINDOW_COUNT = 4;
-
-    /** Most views have applied a cut of this age, so that reads rarely wait for them. */
-    private static final int CUT_INTERVALS_PER_BOUND = 4;
-
     private final UncommittedState uncommitted;
     private final ControllerState committed;
     private final NodeTracker nodes;
     private final LeaseTracker leases;
     private final FreshCutRounds freshCuts;
+    private final StalenessBoundPolicy policy;
 
     private int targetBoundMillis;
 
     /** Since this time, no confirmation of any leader has had more than the target bound. */
     private long targetStartNanos;
 
-    private long windowStartNanos;
-    private long windowStartEntryCount;
-    private long windowReadCount;
-    private int remainingBoundWindowCount;
     private boolean isFetchingFreshCut;
 
     CutConfirmations(
@@ -54,14 +37,12 @@ final class CutConfirmations {
         this.freshCuts = freshCuts;
         targetBoundMillis = getFreshness().boundMillis();
         targetStartNanos = uncommitted.loop().nowNanos();
-        windowStartNanos = targetStartNanos;
-        windowStartEntryCount = uncommitted.latestCut().countEntries();
-        remainingBoundWindowCount = targetBoundMillis > 0 ? BOUND_RETENTION_WINDOW_COUNT : 0;
+        policy = new StalenessBoundPolicy(uncommitted);
     }
 
     /** The response may be sent only once a quorum has confirmed this leader. */
     Message createResponse(ControllerMessage.ConfirmCut request) {
-        windowReadCount += request.readCount();
+        policy.recordRequest(request);
         ReadFreshness published = committed.metadata().settings().freshness();
         return published.coversAcknowledgedWrites() && getFreshness().coversAcknowledgedWrites()
                 ? new ControllerMessage.ConfirmedCut(
@@ -71,24 +52,9 @@ final class CutConfirmations {
 
     /** Must run periodically, after {@link LeaseTracker#update}. */
     void update() {
-        measureReadRate();
+        policy.update();
         updateBound();
         finishEnabling();
-    }
-
-    private void measureReadRate() {
-        long nowNanos = uncommitted.loop().nowNanos();
-        if (nowNanos - windowStartNanos < RATE_WINDOW_NANOS) {
-            return;
-        }
-        long entryCount = uncommitted.latestCut().countEntries();
-        boolean dominatesReads = windowReadCount
-                >= Math.max(MIN_READS_PER_WINDOW, MIN_READS_PER_WRITE * (entryCount - windowStartEntryCount));
-        remainingBoundWindowCount =
-                dominatesReads ? BOUND_RETENTION_WINDOW_COUNT : Math.max(0, remainingBoundWindowCount - 1);
-        windowStartNanos = nowNanos;
-        windowStartEntryCount = entryCount;
-        windowReadCount = 0;
     }
 
     /** Commits must wait for a higher bound before it is used, and for the former one until its confirmations have expired. */
@@ -110,19 +76,9 @@ final class CutConfirmations {
         if (!freshness.readsLatest()) {
             return 0;
         }
-        if (freshness.requestedBoundMillis() != ReadFreshness.AUTOMATIC_BOUND) {
-            return freshness.requestedBoundMillis();
-        }
-        if (remainingBoundWindowCount == 0) {
-            return 0;
-        }
-        ClusterMetadata metadata = committed.metadata();
-        long boundNanos = Math.max(
-                CUT_INTERVALS_PER_BOUND * metadata.getDefaultCutIntervalNanos(),
-                ReadFreshness.CONFIRMATIONS_PER_BOUND
-                        * ReadFreshness.computeMinConfirmationIntervalNanos(
-                                metadata.nodes().size()));
-        return Math.clamp(NANOSECONDS.toMillis(boundNanos), 1, ReadFreshness.MAX_BOUND_MILLIS);
+        return freshness.requestedBoundMillis() == ReadFreshness.AUTOMATIC_BOUND
+                ? policy.getBoundMillis()
+                : freshness.requestedBoundMillis();
     }
 
     /** Once every gateway with a lease delays its commits, one cut from all shards covers those that it did not delay. */

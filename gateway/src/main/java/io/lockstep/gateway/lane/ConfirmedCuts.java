@@ -43,6 +43,7 @@ public final class ConfirmedCuts {
     private boolean isTimerScheduled;
     private long reportedReadCount;
     private long lastReadNanos;
+    private long roundTripNanos;
 
     public ConfirmedCuts(NodeRuntime runtime, ClusterView cluster) {
         this.cluster = cluster;
@@ -103,10 +104,11 @@ public final class ConfirmedCuts {
         reportedReadCount += readCount;
         rpc.call(
                 Service.CONTROLLER.addressOn(metadata.controller().leaderId()),
-                new ControllerMessage.ConfirmCut(readCount),
+                new ControllerMessage.ConfirmCut(readCount, roundTripNanos),
                 REQUEST_TIMEOUT_NANOS,
                 response -> {
                     if (response instanceof ControllerMessage.ConfirmedCut(long cutNumber, int boundMillis)) {
+                        roundTripNanos = loop.nowNanos() - sentNanos;
                         addConfirmation(new Confirmation(cutNumber, sentNanos + MILLISECONDS.toNanos(boundMillis)));
                     }
                 },

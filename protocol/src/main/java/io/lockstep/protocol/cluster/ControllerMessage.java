@@ -35,8 +35,13 @@ public sealed interface ControllerMessage extends Message {
     /** Asks for a cut that is fresh as of the first attempt with {@code requestId}. */
     record FetchFreshCut(UUID requestId) implements ControllerMessage, Request<Completed> {}
 
-    /** Asks for the latest cut. {@code readCount} is that of the node's reads under {@code latest} since its last request. */
-    record ConfirmCut(long readCount) implements ControllerMessage, Request<ConfirmedCut> {}
+    /**
+     * Asks for the latest cut.
+     *
+     * @param readCount the node's reads under {@code latest} since its last request
+     * @param roundTripNanos that of its last answered request
+     */
+    record ConfirmCut(long readCount, long roundTripNanos) implements ControllerMessage, Request<ConfirmedCut> {}
 
     /** {@code cutNumber} covers every write that is acknowledged until {@code boundMillis} after the request was sent. */
     record ConfirmedCut(long cutNumber, int boundMillis) implements ControllerMessage {}

@@ -6,6 +6,7 @@ import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.ReadFreshness;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.time.Duration;
 import java.util.List;
@@ -94,6 +95,46 @@ class FreshReadSimulationTest extends ScriptedSimulationBase {
         assertThat(openSession(1).query(READ)).isEqualTo("1");
     }
 
+    @Test
+    void switchToLatestCoversTheWritesOfAGatewayThatHasNotSeenIt() {
+        ScriptedSession writer = startCounters(ReadFreshness.SESSION);
+        simulation
+                .network()
+                .setInterceptor((_, destination, message) -> message instanceof FeedMessage.GroupReport
+                                || (message instanceof FeedMessage.Update && destination.nodeId() == GATEWAY_ID)
+                        ? null
+                        : message);
+        openSession(0).sendQuery("ALTER SYSTEM SET read_consistency = 'latest'");
+        simulation.runFor(Duration.ofMillis(500));
+        writer.execute(WRITE);
+
+        assertThat(openSession(1).execute("SET lockstep.read_consistency = 'latest'", READ))
+                .isEqualTo("1");
+    }
+
+    /** The gateway misses the switch, and still has a confirmation. */
+    @Test
+    void commitsWaitAfterTheSwitchToSessionUntilTheBoundHasExpired() {
+        ScriptedSession reader = startCounters(ReadFreshness.INITIAL_LATEST);
+        ScriptedSession writer = openSession(0);
+        writer.execute("ALTER SYSTEM SET staleness_bound_ms = 1000");
+        runForSeconds(1);
+        reader.execute("SET lockstep.read_consistency = 'latest'", "SET lockstep.wait_timeout = '1s'", READ);
+        simulation
+                .network()
+                .setInterceptor((_, destination, message) -> message instanceof StreamMessage
+                                || (message instanceof FeedMessage.Update && destination.nodeId() == GATEWAY_ID)
+                        ? null
+                        : message);
+        openSession(0).sendQuery("ALTER SYSTEM SET read_consistency = 'session'");
+        simulation.runFor(Duration.ofMillis(100));
+        writer.execute(WRITE);
+
+        assertThat(reader.query(READ))
+                .as("a read whose view cannot reach the write")
+                .startsWith("ERROR");
+    }
+
     /** The gateway misses the switch, and learns of its commit only after its lease has expired. */
     @Test
     void gatewayWithoutALeaseDoesNotAcknowledgeAnUncoveredCommit() {
@@ -129,6 +170,7 @@ class FreshReadSimulationTest extends ScriptedSimulationBase {
         ScriptedSession writer = openSession(0);
         writer.execute("ALTER SYSTEM SET staleness_bound_ms = 300", "BEGIN", "SELECT pg_advisory_xact_lock(1)");
         runForSeconds(1);
+        NoisyMachines.delayViews(simulation, _ -> Duration.ofMillis(600).toNanos());
         reader.sendQuery(READ + "; SELECT pg_advisory_xact_lock(1); " + READ);
         runForSeconds(1);
         writer.execute(WRITE, "COMMIT");
@@ -144,9 +186,25 @@ class FreshReadSimulationTest extends ScriptedSimulationBase {
                 simulation.nowNanos() < endNanos; ) {
             session.execute(READ);
         }
-        assertThat(session.queryInt(CURRENT_BOUND)).isPositive();
+        assertThat(session.queryInt(CURRENT_BOUND)).isBetween(1, 10);
         runForSeconds(4);
         assertThat(session.queryInt(CURRENT_BOUND)).isZero();
+    }
+
+    @Test
+    void automaticBoundCoversTheRoundTripToTheController() {
+        ScriptedSession session = startCounters(ReadFreshness.INITIAL_LATEST);
+        delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(10));
+        for (int connection = 0; connection < 20; connection++) {
+            repeatRead(new SqlClient(cluster, GATEWAY_ID));
+        }
+        runForSeconds(3);
+
+        assertThat(session.queryInt(CURRENT_BOUND)).isBetween(20, 30);
+    }
+
+    private static void repeatRead(SqlClient client) {
+        client.execute(List.of(new SqlClient.Statement(READ)), SqlClient.NO_TIMEOUT, _ -> repeatRead(client));
     }
 
     /** Returns a session on a node that is only a gateway. */
