@@ -1,7 +1,7 @@
 package io.lockstep.gateway.query;
 
+import io.lockstep.gateway.schema.TableLocks;
 import io.lockstep.gateway.session.Session;
-import io.lockstep.gateway.session.TableLocks;
 import io.lockstep.gateway.session.TransactionIsolation;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.Codec;

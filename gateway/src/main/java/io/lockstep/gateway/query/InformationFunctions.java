@@ -2,7 +2,7 @@ package io.lockstep.gateway.query;
 
 import com.google.common.base.Enums;
 import com.google.common.base.Splitter;
-import io.lockstep.gateway.session.CommittedCatalog;
+import io.lockstep.gateway.schema.CommittedCatalog;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.settings.Setting;
 import io.lockstep.runtime.work.WorkMeter;

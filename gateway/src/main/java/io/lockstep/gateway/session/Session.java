@@ -8,6 +8,9 @@ import io.lockstep.gateway.async.Cancellation;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.CutWaiters;
 import io.lockstep.gateway.lane.Lane;
+import io.lockstep.gateway.lock.AdvisoryLocks;
+import io.lockstep.gateway.schema.SchemaContext;
+import io.lockstep.gateway.schema.SchemaTransaction;
 import io.lockstep.gateway.settings.Setting;
 import io.lockstep.gateway.settings.Settings;
 import io.lockstep.gateway.transaction.TransactionCoordinator;
@@ -41,7 +44,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one client session, apart from its prepared statements and portals. It lives on one event loop. */
-public final class Session {
+public final class Session implements SchemaContext {
     public static final String DATABASE_NAME = "lockstep";
 
     /** The user id of a session that a cluster without users has accepted. */
@@ -97,10 +100,12 @@ public final class Session {
                 lane.resources().metrics().writes());
     }
 
+    @Override
     public Lane lane() {
         return lane;
     }
 
+    @Override
     public PgConnection connection() {
         return connection;
     }
@@ -110,11 +115,12 @@ public final class Session {
         return connection.output().writer();
     }
 
-    /** Returns the id under which the controller records the advisory locks and change feeds of this session. */
+    @Override
     public int sessionId() {
         return sessionId;
     }
 
+    @Override
     public SessionActivity activity() {
         return activity;
     }
@@ -123,14 +129,17 @@ public final class Session {
         return processId;
     }
 
+    @Override
     public String user() {
         return user;
     }
 
+    @Override
     public Cancellation cancellation() {
         return cancellation;
     }
 
+    @Override
     public SessionToken token() {
         return token;
     }
@@ -147,6 +156,7 @@ public final class Session {
         return parameters;
     }
 
+    @Override
     public Settings settings() {
         return parameters.current();
     }
@@ -155,14 +165,17 @@ public final class Session {
         return settings().expandSearchPath(user);
     }
 
+    @Override
     public Transaction transaction() {
         return transaction;
     }
 
+    @Override
     public TransactionCoordinator coordinator() {
         return coordinator;
     }
 
+    @Override
     public SchemaTransaction schema() {
         return schema;
     }
@@ -187,6 +200,7 @@ public final class Session {
         }
     }
 
+    @Override
     public Stream<LockId> streamHeldLocks() {
         return Streams.concat(
                 schema.tableLocks().streamHeldLocks(),
@@ -254,8 +268,8 @@ public final class Session {
         return currentUser;
     }
 
-    /** Returns this session's user as the author of a schema change, or null if the session has no user. */
-    ChangePreconditions.@Nullable Author findAuthor(Privilege required) {
+    @Override
+    public ChangePreconditions.@Nullable Author findAuthor(Privilege required) {
         return userId == NO_USER ? null : new ChangePreconditions.Author(userId, user, required);
     }
 
@@ -300,6 +314,7 @@ public final class Session {
                         .formatted(user, grant.operation(), grant.operation().getIncludingPrivilege()));
     }
 
+    @Override
     public void sendWarning(String sqlState, String message) {
         if (!settings().get(Setting.CLIENT_MIN_MESSAGES).equals("error")) {
             BackendMessages.writeNotice(output(), "WARNING", new SqlError(sqlState, message));
@@ -311,6 +326,11 @@ public final class Session {
         if (!level.equals("error") && !level.equals("warning")) {
             BackendMessages.writeNotice(output(), "NOTICE", new SqlError(SqlState.SUCCESSFUL_COMPLETION, message));
         }
+    }
+
+    @Override
+    public <T> LoopFuture<T> compute(Supplier<T> work) {
+        return SessionWork.compute(this, work);
     }
 
     /** Lets the other connections of the event loop run. */
@@ -333,7 +353,7 @@ public final class Session {
         });
     }
 
-    /** Sends DDL once a cut covers the session's writes. After a cancellation, the controller's reply still decides. */
+    @Override
     public LoopFuture<Void> changeSchema(Supplier<ControllerClient.Build> request) {
         return token.awaitCoverage()
                 .thenCompose(_ -> {
@@ -350,7 +370,7 @@ public final class Session {
 
     /** Returns whether a statement that has already arrived may use this node's schema. A held cut has its own. */
     public boolean hasCurrentSchema() {
-        return lane.leaseWaiters().hasLease() || transaction.isolation().getHeldSnapshot() != null;
+        return lane.leaseWaiters().hasLease() || transaction.hasHeldSnapshot();
     }
 
     /** Waits, for at most {@code lockstep.wait_timeout}, until the node has a lease. */
@@ -359,11 +379,12 @@ public final class Session {
                 () -> lane.leaseWaiters().awaitLease(settings().waitTimeoutNanos()));
     }
 
+    @Override
     public LoopFuture<Void> sleep(long durationNanos) {
         return cancellation.start(result -> lane.loop().schedule(durationNanos, () -> result.complete(null)));
     }
 
-    /** Waits, for at most {@code lockstep.wait_timeout}, until the latest cut satisfies {@code condition}. */
+    @Override
     public LoopFuture<Void> awaitCut(Predicate<Cut> condition, Function<Cut, String> describeLag) {
         return awaitThresholds(
                 cut -> condition.test(cut) ? null : CutWaiters.Threshold.ofCut(cut.number() + 1),
@@ -382,6 +403,7 @@ public final class Session {
                 lane.cutWaiters().awaitCondition(condition, Math.max(timeoutNanos, minTimeoutNanos), describeLag));
     }
 
+    @Override
     public LoopFuture<Catalog> awaitCatalogAfter(long version) {
         return awaitCut(
                         _ -> lane.cluster().metadata().catalog().version() > version,
@@ -390,7 +412,7 @@ public final class Session {
                 .thenApply(_ -> lane.cluster().metadata().catalog());
     }
 
-    /** Sends a request that writes nothing, and adds the position that it observed to the token. */
+    @Override
     public LoopFuture<ShardResult> callShard(Supplier<LoopFuture<ShardResult>> request) {
         return cancellation.startOperation(request).thenApply(result -> {
             token.addResult(result);

@@ -6,6 +6,7 @@ import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.CutWaiters;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.lane.Lane;
+import io.lockstep.gateway.schema.SchemaContext;
 import io.lockstep.gateway.token.Token;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.protocol.cluster.ClusterMetadata;
@@ -22,7 +23,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A session's token, and the waits that keep its reads and writes from preceding what it has seen. */
-public final class SessionToken {
+public final class SessionToken implements SchemaContext.TokenState {
     private static final String COMMIT_TOKEN_PARAMETER = "lockstep.commit_token";
     private static final int MAX_UNCOMPACTED_COMMIT_COUNT = 4;
 
@@ -68,6 +69,7 @@ public final class SessionToken {
         return token.cut();
     }
 
+    @Override
     public void addCut(long cutNumber) {
         token.addCut(cutNumber);
         markUnreported();
@@ -247,6 +249,7 @@ public final class SessionToken {
         });
     }
 
+    @Override
     public LoopFuture<Void> awaitNode() {
         long cutNumber = token.cut();
         return session.awaitThresholds(
@@ -312,8 +315,8 @@ public final class SessionToken {
         importedCut = Math.max(importedCut, other.cut());
     }
 
-    /** Returns the condition that a cut covers the token's current log positions. Later changes of the token do not affect it. */
-    CutWaiters.Condition captureCoverageCondition() {
+    @Override
+    public CutWaiters.Condition captureCoverageCondition() {
         Token captured = new Token();
         captured.addAll(token);
         return cut -> findThreshold(captured, cut, NO_SHARD);

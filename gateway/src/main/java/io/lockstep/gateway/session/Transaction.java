@@ -3,6 +3,8 @@ package io.lockstep.gateway.session;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lockstep.gateway.async.Cancellation;
+import io.lockstep.gateway.lock.LockWaitReporter;
+import io.lockstep.gateway.schema.SchemaContext;
 import io.lockstep.gateway.settings.Settings;
 import io.lockstep.gateway.transaction.RowParticipant;
 import io.lockstep.gateway.transaction.ShardCall;
@@ -28,7 +30,7 @@ import java.util.stream.Stream;
  * The session's side of its current transaction: the isolation level, the catalog that statements see, and the session
  * state that ends with it. {@link TransactionCoordinator} has the transaction's own state.
  */
-public final class Transaction implements TransactionContext {
+public final class Transaction implements TransactionContext, SchemaContext.TransactionView {
     public static final SqlError FAILED = new SqlError(
             SqlState.IN_FAILED_SQL_TRANSACTION,
             "current transaction is aborted, commands ignored until end of transaction block");
@@ -85,7 +87,7 @@ public final class Transaction implements TransactionContext {
         lockedResults = results;
     }
 
-    /** Returns whether this transaction may have statements after the current one, even outside a block. */
+    @Override
     public boolean mayContinue() {
         return session.coordinator().isInBlock()
                 || isContinuedByQuery
@@ -105,15 +107,20 @@ public final class Transaction implements TransactionContext {
                 || session.schema().isActive();
     }
 
-    /** Returns the schema that statements are bound against. */
+    @Override
     public Catalog getCatalog() {
         return session.schema().applyPrivateChanges(getPublishedCatalog());
     }
 
-    /** Returns the cluster's catalog, at the transaction's cut if it holds one. */
+    @Override
     public Catalog getPublishedCatalog() {
         Snapshot snapshot = isolation.getHeldSnapshot();
         return snapshot == null ? session.lane().cluster().metadata().catalog() : snapshot.catalog();
+    }
+
+    @Override
+    public boolean hasHeldSnapshot() {
+        return isolation.getHeldSnapshot() != null;
     }
 
     public void begin(TransactionModes modes) {

@@ -1,2 +1,2 @@
-/** The state of a session: its token, transaction, settings, locks and waits. */
+/** The state of a session: its token, transaction, settings and waits. */
 package io.lockstep.gateway.session;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import io.lockstep.gateway.query.ConstraintCheck;
+import io.lockstep.gateway.schema.SchemaPublisher;
 import io.lockstep.gateway.session.FollowedTables;
-import io.lockstep.gateway.session.SchemaPublisher;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.settings.Setting;

@@ -2,8 +2,8 @@ package io.lockstep.gateway.statement;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.ExpiredCuts;
-import io.lockstep.gateway.session.CommittedCatalog;
-import io.lockstep.gateway.session.CommittedSchema;
+import io.lockstep.gateway.schema.CommittedCatalog;
+import io.lockstep.gateway.schema.CommittedSchema;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;

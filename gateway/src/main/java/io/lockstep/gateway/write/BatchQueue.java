@@ -5,8 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.ContiguousSet;
 import io.lockstep.gateway.async.Futures;
-import io.lockstep.gateway.session.BatchRows;
-import io.lockstep.gateway.session.BatchTransaction;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.transaction.PartialCommits;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.PreparedQuery;
 import io.lockstep.gateway.query.RowSources;
-import io.lockstep.gateway.session.SchemaPublisher;
+import io.lockstep.gateway.schema.SchemaPublisher;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.protocol.shard.ConstraintPlan.EntryAction;

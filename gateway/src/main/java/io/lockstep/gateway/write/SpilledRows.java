@@ -1,6 +1,5 @@
 package io.lockstep.gateway.write;
 
-import io.lockstep.gateway.session.BatchRows;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.executor.TemporaryFile;

@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.schema;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.runtime.async.LoopFuture;
@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 public final class CommittedSchema {
     private record Projection(Catalog source, CommittedCatalog result) {}
 
-    private final Session session;
+    private final SchemaContext session;
     private final TableLocks tableLocks;
 
     /** A catalog function may be called once per row. */
     private @Nullable Projection cached;
 
-    CommittedSchema(Session session, TableLocks tableLocks) {
+    CommittedSchema(SchemaContext session, TableLocks tableLocks) {
         this.session = session;
         this.tableLocks = tableLocks;
     }

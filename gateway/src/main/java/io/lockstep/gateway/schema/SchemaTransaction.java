@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.schema;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.transaction.RowParticipant;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The DDL of a session's current transaction, with its table locks, as one participant of the commit. */
 public final class SchemaTransaction implements SchemaParticipant {
-    private final Session session;
+    private final SchemaContext session;
     private final TableLocks tableLocks;
     private final ProvisionalChanges provisionalChanges;
     private final CommittedSchema committedSchema;
@@ -29,7 +29,7 @@ public final class SchemaTransaction implements SchemaParticipant {
     private @Nullable SchemaChanges changes;
     private ChangePreconditions commitPreconditions = ChangePreconditions.NONE;
 
-    SchemaTransaction(Session session) {
+    public SchemaTransaction(SchemaContext session) {
         this.session = session;
         this.tableLocks = new TableLocks(session);
         this.provisionalChanges = new ProvisionalChanges(session, tableLocks);
@@ -75,7 +75,7 @@ public final class SchemaTransaction implements SchemaParticipant {
     }
 
     /** Returns the schema that statements are bound against, given the one that the transaction would see without its DDL. */
-    Catalog applyPrivateChanges(Catalog published) {
+    public Catalog applyPrivateChanges(Catalog published) {
         return userChanges.applyTo(hasUnpublishedChanges() ? getChanges().getLocalCatalog() : published);
     }
 
@@ -223,7 +223,7 @@ public final class SchemaTransaction implements SchemaParticipant {
     }
 
     /** Returns what takes back the changes after this call, or throws if some of them have been published by then. */
-    Runnable createSavepoint() {
+    public Runnable createSavepoint() {
         int changeCount = changes == null ? 0 : changes.size();
         int userChangeCount = userChanges.size();
         return () -> {
@@ -235,7 +235,7 @@ public final class SchemaTransaction implements SchemaParticipant {
     }
 
     /** Releases the table locks. Never fails. */
-    LoopFuture<Void> finishTransaction() {
+    public LoopFuture<Void> finishTransaction() {
         changes = null;
         userChanges.clear();
         committedSchema.clearCache();

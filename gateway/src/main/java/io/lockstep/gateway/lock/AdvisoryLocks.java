@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.lock;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -44,7 +44,7 @@ public final class AdvisoryLocks {
             SqlState.CONNECTION_FAILURE,
             "terminating connection because its advisory locks may have expired while the node had no contact with the controller");
 
-    private final Session session;
+    private final LockContext session;
     private final LockWatchdog watchdog;
     private final Multiset<String> sessionLocks = LinkedHashMultiset.create();
     private final Set<String> transactionLocks = new LinkedHashSet<>();
@@ -61,7 +61,7 @@ public final class AdvisoryLocks {
     /** Requests are sent one at a time, so that a late unlock cannot release a newer acquisition. */
     private LoopFuture<?> lastRequest = LoopFuture.DONE;
 
-    AdvisoryLocks(Session session) {
+    public AdvisoryLocks(LockContext session) {
         this.session = session;
         Lane lane = session.lane();
         watchdog = new LockWatchdog(
@@ -136,13 +136,13 @@ public final class AdvisoryLocks {
         }
     }
 
-    void beginStatement() {
+    public void beginStatement() {
         statementLocks.clear();
         statementUnlocks.clear();
         completedUnlocks.clear();
     }
 
-    void restartStatement() {
+    public void restartStatement() {
         List.copyOf(statementLocks).forEach(this::undoLock);
         completedUnlocks.addAll(statementUnlocks);
         statementUnlocks.clear();
@@ -153,13 +153,13 @@ public final class AdvisoryLocks {
         return releaseAll(sessionLocks.elementSet());
     }
 
-    LoopFuture<Void> releaseTransactionLocks() {
+    public LoopFuture<Void> releaseTransactionLocks() {
         return transactionLocks.isEmpty()
                 ? LoopFuture.DONE
                 : releaseAll(transactionLocks).thenAccept(_ -> {});
     }
 
-    Stream<LockId> streamHeldLocks() {
+    public Stream<LockId> streamHeldLocks() {
         return Stream.concat(sessionLocks.elementSet().stream(), transactionLocks.stream())
                 .map(LockId.Advisory::new);
     }

@@ -1,6 +1,9 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.write;
 
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.lock.LockContext;
+import io.lockstep.gateway.lock.LockWaitReporter;
+import io.lockstep.gateway.session.Session;
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardResult;
@@ -18,7 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One batch of a bulk write, which commits independently of the session's transaction. */
-public final class BatchTransaction implements LockWaitReporter.Wait {
+final class BatchTransaction implements LockWaitReporter.Wait {
     private final Session session;
     private final ShardTransaction transaction;
     private final List<LockId> sharedLocks;
@@ -44,7 +47,7 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
     }
 
     /** Runs a write once per row, atomically, with one statement result per part. Several batches may be in flight. */
-    public static void commitBatch(
+    static void commitBatch(
             Session session,
             ShardPlan plan,
             byte[] parameters,
@@ -60,7 +63,7 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
     }
 
     @Override
-    public Stream<LockId> streamHeldLocks(Session owner) {
+    public Stream<LockId> streamHeldLocks(LockContext owner) {
         return Stream.concat(owner.streamHeldLocks(), Stream.of(transaction.getLockId()));
     }
 

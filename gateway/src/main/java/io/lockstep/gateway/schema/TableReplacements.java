@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.schema;
 
 import com.google.common.collect.Lists;
 import io.lockstep.protocol.shard.Operation;

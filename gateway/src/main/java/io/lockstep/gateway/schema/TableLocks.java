@@ -1,10 +1,11 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.schema;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.CutWaiters;
 import io.lockstep.gateway.lane.Lane;
+import io.lockstep.gateway.lock.LockWaitReporter;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.runtime.async.LoopFuture;
@@ -26,11 +27,11 @@ public final class TableLocks {
     private static final long COVERAGE_TIMEOUT_NANOS = SECONDS.toNanos(15);
     private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
-    private final Session session;
+    private final SchemaContext session;
     private @Nullable UUID ownerId;
     private boolean needsRelease;
 
-    TableLocks(Session session) {
+    TableLocks(SchemaContext session) {
         this.session = session;
     }
 
@@ -55,7 +56,7 @@ public final class TableLocks {
     public LoopFuture<Void> awaitRelease(TableLock lock) {
         String reason = "an open transaction on node " + lock.nodeId()
                 + " has created, altered, truncated or dropped this table or a related one";
-        if (session.transaction().isolation().getHeldSnapshot() != null) {
+        if (session.transaction().hasHeldSnapshot()) {
             // The catalog of a held cut keeps the lock forever.
             throw new SqlException(SqlState.SERIALIZATION_FAILURE, reason).withHint("Retry the transaction.");
         }
@@ -78,7 +79,7 @@ public final class TableLocks {
                 return LoopFuture.completedFuture(catalog);
             }
             List<TableLock> locks = listOtherProvisionalLocks(catalog);
-            return SessionWork.compute(session, () -> findWriteConflict(catalog, locks, write))
+            return session.compute(() -> findWriteConflict(catalog, locks, write))
                     .thenCompose(conflict -> conflict == null
                             ? LoopFuture.completedFuture(catalog)
                             : awaitRelease(conflict).thenCompose(_ -> awaitWritableCatalog(catalog.version(), write)));
@@ -106,7 +107,7 @@ public final class TableLocks {
                 session, () -> SchemaPublisher.publish(session, change, ChangePreconditions.NONE));
     }
 
-    Stream<LockId> streamHeldLocks() {
+    public Stream<LockId> streamHeldLocks() {
         return Stream.ofNullable(ownerId).map(LockId.Tables::new);
     }
 

@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.lock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

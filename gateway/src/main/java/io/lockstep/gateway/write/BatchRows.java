@@ -1,11 +1,11 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.write;
 
 import io.lockstep.protocol.shard.ParameterBatch;
 import io.lockstep.runtime.async.LoopFuture;
 import java.util.List;
 
 /** The rows of a {@link BatchTransaction}, in parts that take one request each. */
-public interface BatchRows {
+interface BatchRows {
     /** Returns the distinct keys in ascending order. */
     List<byte[]> listShardKeys();
 

@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.schema;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -30,12 +30,12 @@ public final class SchemaPublisher {
     private SchemaPublisher() {}
 
     /** Waits until no node answers from before a change that the controller has applied, even one that failed with 08007. */
-    public static LoopFuture<Void> awaitEarlierChanges(Session session) {
+    public static LoopFuture<Void> awaitEarlierChanges(SchemaContext session) {
         return publish(session, new CatalogChange.Batch(List.of()), ChangePreconditions.NONE);
     }
 
     /** Publishes a {@code change} that predicts no ids. */
-    static LoopFuture<Void> publish(Session session, CatalogChange change, ChangePreconditions preconditions) {
+    static LoopFuture<Void> publish(SchemaContext session, CatalogChange change, ChangePreconditions preconditions) {
         return publish(session, change, null, preconditions);
     }
 
@@ -45,12 +45,12 @@ public final class SchemaPublisher {
      * @param base the catalog from which {@code change} has predicted the ids of its new objects, if it has
      */
     static LoopFuture<Void> publish(
-            Session session, CatalogChange change, @Nullable Catalog base, ChangePreconditions preconditions) {
+            SchemaContext session, CatalogChange change, @Nullable Catalog base, ChangePreconditions preconditions) {
         return session.changeSchema(() -> session.lane().controller().changeCatalog(change, base, preconditions));
     }
 
     /** Repeats {@code attempt} while it conflicts with a table lock, for at most {@code lockstep.wait_timeout}. */
-    static LoopFuture<Void> retryConflicts(Session session, Supplier<LoopFuture<Void>> attempt) {
+    static LoopFuture<Void> retryConflicts(SchemaContext session, Supplier<LoopFuture<Void>> attempt) {
         return Futures.call(attempt)
                 .exceptionallyCompose(failure -> retryAfterConflict(
                         session,
@@ -60,7 +60,7 @@ public final class SchemaPublisher {
     }
 
     private static LoopFuture<Void> retryAfterConflict(
-            Session session, Throwable failure, Supplier<LoopFuture<Void>> attempt, long deadlineNanos) {
+            SchemaContext session, Throwable failure, Supplier<LoopFuture<Void>> attempt, long deadlineNanos) {
         if (!Futures.isError(failure, TableLock.CONFLICT)
                 || session.lane().loop().nowNanos() - deadlineNanos >= 0) {
             return LoopFuture.failedFuture(failure);

@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.schema;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
  * the changes. Only the controller restores them: at a rollback, or if this node fails.
  */
 public final class ProvisionalChanges {
-    private final Session session;
+    private final SchemaContext session;
     private final TableLocks tableLocks;
     private @Nullable TableLock lock;
     private boolean hasPublished;
     /** Whether a change may be in effect although it, or the check of its new constraints, has not succeeded. */
     private boolean isInDoubt;
 
-    ProvisionalChanges(Session session, TableLocks tableLocks) {
+    ProvisionalChanges(SchemaContext session, TableLocks tableLocks) {
         this.session = session;
         this.tableLocks = tableLocks;
     }

@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.schema;
 
 import static java.util.Objects.requireNonNull;
 

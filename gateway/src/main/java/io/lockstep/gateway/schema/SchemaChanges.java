@@ -1,7 +1,7 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.schema;
 
 import io.lockstep.gateway.async.Futures;
-import io.lockstep.gateway.session.SchemaPublisher.Validation;
+import io.lockstep.gateway.schema.SchemaPublisher.Validation;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
@@ -32,12 +32,12 @@ import org.jspecify.annotations.Nullable;
 public final class SchemaChanges {
     private record Step(CatalogChange change, List<Validation> validations, Catalog before, Catalog after) {}
 
-    private final Session session;
+    private final SchemaContext session;
     private final ProvisionalChanges provisionalChanges;
     private final List<Step> steps = new ArrayList<>();
     private int publishedCount;
 
-    SchemaChanges(Session session, ProvisionalChanges provisionalChanges) {
+    SchemaChanges(SchemaContext session, ProvisionalChanges provisionalChanges) {
         this.provisionalChanges = provisionalChanges;
         this.session = session;
     }

@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.lock;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -23,7 +23,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /** Reports one long lock wait to the controller and to shard nodes, and fails the session's statement if it is the victim of a deadlock. */
-final class LockWaitReporter implements Cancellable {
+public final class LockWaitReporter implements Cancellable {
     private static final long FIRST_REPORT_DELAY_NANOS = SECONDS.toNanos(1);
     private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
@@ -40,11 +40,11 @@ final class LockWaitReporter implements Cancellable {
             .withHint("Retry the transaction. Transactions that take their locks in the same order do not deadlock.");
 
     /** The current state of a wait. */
-    interface Wait {
+    public interface Wait {
         Stream<LockId> streamAwaitedLocks();
 
         /** Returns the locks that cannot be released before the wait ends. */
-        default Stream<LockId> streamHeldLocks(Session session) {
+        default Stream<LockId> streamHeldLocks(LockContext session) {
             return session.streamHeldLocks();
         }
 
@@ -64,7 +64,7 @@ final class LockWaitReporter implements Cancellable {
         }
     }
 
-    private final Session session;
+    private final LockContext session;
     private final EventLoop loop;
     private final Wait wait;
     private final UUID waitId;
@@ -76,7 +76,7 @@ final class LockWaitReporter implements Cancellable {
     private boolean isCancelled;
 
     /** Starts reporting {@code wait}, which began {@code elapsedNanos} ago. Cancel the reporter when the wait ends. */
-    LockWaitReporter(Session session, long elapsedNanos, Wait wait) {
+    public LockWaitReporter(LockContext session, long elapsedNanos, Wait wait) {
         this.session = session;
         this.loop = session.lane().loop();
         this.wait = wait;
@@ -88,7 +88,7 @@ final class LockWaitReporter implements Cancellable {
     }
 
     /** Reports a wait for {@code lock} until {@code acquisition} completes, and returns the same outcome. */
-    static LoopFuture<Void> reportUntil(Session session, LockId lock, LoopFuture<Void> acquisition) {
+    public static LoopFuture<Void> reportUntil(LockContext session, LockId lock, LoopFuture<Void> acquisition) {
         LockWaitReporter reporter = new LockWaitReporter(session, 0, () -> Stream.of(lock));
         return acquisition.whenComplete((_, _) -> reporter.cancel());
     }
