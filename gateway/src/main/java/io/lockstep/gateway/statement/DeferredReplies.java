@@ -87,6 +87,13 @@ final class DeferredReplies {
         }
     }
 
+    /** Runs the queued writes, without committing them, and writes their replies. */
+    LoopFuture<Void> flushWrites() {
+        return isEmpty()
+                ? LoopFuture.DONE
+                : writeAfter(session.coordinator().rows().flush(), false);
+    }
+
     /**
      * Writes the replies once {@code request}, a flush or commit, completes, and returns its outcome.
      *

@@ -6,7 +6,6 @@ import io.lockstep.gateway.query.Explainer;
 import io.lockstep.gateway.query.RecoverableRead;
 import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.query.TableExport;
-import io.lockstep.gateway.schema.SchemaChanges;
 import io.lockstep.gateway.schema.SchemaPublisher;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
@@ -18,9 +17,7 @@ import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Privilege;
-import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
@@ -32,10 +29,8 @@ import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.ValueCosts;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,9 +49,8 @@ public final class StatementExecutor {
     private final StatementRegistry registry;
     private final PageReadExecutor pageReads;
     private final DeferredReplies replies;
+    private final StatementBinder binder;
     private @Nullable Command previousCommand;
-    /** Present once the current statement has failed. */
-    private @Nullable StatementRetries retries;
 
     public StatementExecutor(Session session, StatementRegistry registry) {
         this.session = session;
@@ -65,6 +59,7 @@ public final class StatementExecutor {
         this.registry = registry;
         this.pageReads = new PageReadExecutor(session, registry);
         this.replies = new DeferredReplies(session);
+        this.binder = new StatementBinder(session, lazyTransaction, replies, this::dispatchCommand);
     }
 
     /**
@@ -105,7 +100,7 @@ public final class StatementExecutor {
     private LoopFuture<Void> startPortal(Portal portal, long rowLimit) {
         Command command = portal.statement().compiled().command();
         portal.markStarted();
-        resetRetries();
+        binder.resetRetries();
         session.beginStatement();
         CompiledStatement pageQuery = lazyTransaction.isStarted() || rowLimit != ResultCursor.ALL_ROWS
                 ? null
@@ -113,7 +108,7 @@ public final class StatementExecutor {
         if (pageQuery != null) {
             previousCommand = pageQuery.command();
             long progress = session.progress();
-            return retryIfStale(
+            return binder.retryIfStale(
                     pageReads.execute(pageQuery, portal),
                     progress,
                     /* followsDdl= */ false,
@@ -123,13 +118,8 @@ public final class StatementExecutor {
         }
         boolean joinsQueuedWrites = command instanceof Command.Write || command instanceof SessionCommand.Commit;
         return replies.isEmpty() || joinsQueuedWrites
-                ? bindToCatalog(portal, rowLimit)
-                : flushWrites().thenCompose(_ -> bindToCatalog(portal, rowLimit));
-    }
-
-    private void resetRetries() {
-        retries = null;
-        session.freshness().beginStatement();
+                ? binder.bindToCatalog(portal, rowLimit)
+                : flushWrites().thenCompose(_ -> binder.bindToCatalog(portal, rowLimit));
     }
 
     /** Runs a statement of the simple protocol, where a write describes its result only if it succeeds. */
@@ -161,7 +151,7 @@ public final class StatementExecutor {
                         return LoopFuture.DONE;
                     }
                     portal.markStarted();
-                    resetRetries();
+                    binder.resetRetries();
                     return flushWrites()
                             .thenCompose(_ -> session.hasCurrentSchema() ? LoopFuture.DONE : session.awaitLease())
                             .thenCompose(_ -> startBoundPortal(portal));
@@ -171,17 +161,15 @@ public final class StatementExecutor {
     /** As in PostgreSQL, an expression that fails affects the transaction only if the portal is executed. */
     private LoopFuture<Void> startBoundPortal(Portal portal) {
         lazyTransaction.start();
-        return RecoverableRead.execute(session, () -> bindToCatalog(portal, NO_ROWS), failure -> {
+        return RecoverableRead.execute(session, () -> binder.bindToCatalog(portal, NO_ROWS), failure -> {
             portal.setCursor(ResultCursor.ofFailure(failure));
             return LoopFuture.DONE;
         });
     }
 
-    /** Runs the queued writes, without committing them, and writes their replies. */
+    /** See {@link DeferredReplies#flushWrites}. */
     public LoopFuture<Void> flushWrites() {
-        return replies.isEmpty()
-                ? LoopFuture.DONE
-                : replies.writeAfter(session.coordinator().rows().flush(), false);
+        return replies.flushWrites();
     }
 
     public LoopFuture<Void> flushWritesIfFull() {
@@ -210,125 +198,6 @@ public final class StatementExecutor {
     /** Runs {@code action} if a write before the current message turns out to have failed. */
     public void addUndoAction(Runnable action) {
         replies.addUndoAction(action);
-    }
-
-    /** Binds the statement to the schema that it has to run under. */
-    private LoopFuture<Void> bindToCatalog(Portal portal, long rowLimit) {
-        session.freshness().endPageReads();
-        lazyTransaction.start();
-        Catalog catalog = transaction.getCatalog();
-        CompiledStatement cached = portal.statement().findCompiled(session, catalog);
-        return cached != null
-                ? startCompiled(cached, portal, rowLimit)
-                : portal.recompile(session, catalog)
-                        .thenCompose(statement -> startCompiled(statement, portal, rowLimit));
-    }
-
-    private LoopFuture<Void> startCompiled(CompiledStatement statement, Portal portal, long rowLimit) {
-        session.checkAccess(
-                statement.requiredPrivilege(),
-                statement.bound().requiredGrants(),
-                statement.bound().tag());
-        if (statement.command() instanceof Command.Ddl || statement.command() instanceof Command.CopyFrom) {
-            session.freshness().recordWrite();
-        }
-        if (statement.command() instanceof Command.Subscribe
-                && (session.schema().isActive() || session.coordinator().rows().isActive())
-                && !session.coordinator().isInBlock()) {
-            // A feed does not end, so it is the end of its script.
-            if (transaction.isContinuedByQuery()) {
-                throw new SqlException(
-                        SqlState.ACTIVE_SQL_TRANSACTION,
-                        "SUBSCRIBE must be the last statement of a query string that writes");
-            }
-            return replies.writeAfter(session.coordinator().commit(), false)
-                    .thenCompose(_ -> bindToCatalog(portal, rowLimit));
-        }
-        // The stored rows of a view lack uncommitted writes.
-        if (session.coordinator().hasScriptWrites()
-                && statement.readsViewOf(session.coordinator().rows().getUsedTableIds())) {
-            return portal.statement()
-                    .compileWithExpandedViews(session, transaction.getCatalog())
-                    .thenCompose(expanded -> runWithRetry(expanded, portal, rowLimit));
-        }
-        if (!session.schema().hasUnpublishedChanges() || !statement.accessesRows()) {
-            return runWithRetry(statement, portal, rowLimit);
-        }
-        Catalog published = session.lane().cluster().metadata().catalog();
-        SchemaChanges changes = session.schema().getChanges();
-        // Concurrent DDL can publish the same ids and revisions as this transaction has assigned to other definitions.
-        return statement.accessesSameRelationsIn(changes.getBaseCatalog())
-                        && statement.accessesSameRelationsIn(published)
-                ? portal.statement()
-                        .recompile(session, published)
-                        .thenCompose(rebound -> runWithRetry(rebound, portal, rowLimit))
-                : flushWrites()
-                        .thenCompose(_ -> changes.publishProvisionally())
-                        .thenCompose(_ -> bindToCatalog(portal, rowLimit));
-    }
-
-    private LoopFuture<Void> runWithRetry(CompiledStatement statement, Portal portal, long rowLimit) {
-
-        if (!statement.catalog().tableLocks().isEmpty()
-                || session.schema().provisionalChanges().isActive()) {
-            TableLock conflict = checkTableLocks(statement);
-            if (conflict != null) {
-                return session.schema()
-                        .tableLocks()
-                        .awaitRelease(conflict)
-                        .thenCompose(_ -> bindToCatalog(portal, rowLimit));
-            }
-        }
-        long progress = session.progress();
-        boolean followsDdl = session.schema().isActive();
-        LoopFuture<Void> outcome = retries != null && retries.canReuseFreshness(statement)
-                ? session.token().runReusingFreshness(() -> dispatchCommand(statement, portal, rowLimit))
-                : statement.getLockingQueries().isEmpty()
-                        ? dispatchCommand(statement, portal, rowLimit)
-                        : lockRowsAndDispatch(statement, portal, rowLimit);
-        return retryIfStale(outcome, progress, followsDdl, statement, portal, rowLimit);
-    }
-
-    private LoopFuture<Void> lockRowsAndDispatch(CompiledStatement statement, Portal portal, long rowLimit) {
-        Map<String, List<Object[]>> results = new HashMap<>();
-        transaction.setLockedResults(results);
-        return Futures.forEach(
-                        statement.getLockingQueries(),
-                        query -> query.execute(session, portal.parameters().decode())
-                                .thenAccept(
-                                        rows -> results.put(query.definition().resultName(), rows)))
-                .thenCompose(_ -> dispatchCommand(statement, portal, rowLimit))
-                .whenComplete((_, _) -> transaction.setLockedResults(Map.of()));
-    }
-
-    /** Starts the statement again if its plan is stale or its cut expires while the session is still at {@code progress}. */
-    private LoopFuture<Void> retryIfStale(
-            LoopFuture<Void> outcome,
-            long progress,
-            boolean followsDdl,
-            CompiledStatement statement,
-            Portal portal,
-            long rowLimit) {
-        if (outcome.hasSucceeded()) {
-            return outcome;
-        }
-        return outcome.exceptionallyCompose(failure -> {
-            if (retries == null) {
-                retries = new StatementRetries(session);
-            }
-            return retries.awaitRetry(statement, portal, failure, session.progress() != progress, followsDdl)
-                    .thenCompose(_ -> bindToCatalog(portal, rowLimit));
-        });
-    }
-
-    /** Returns the lock of another transaction for which {@code statement} has to wait, if there is one. */
-    private @Nullable TableLock checkTableLocks(CompiledStatement statement) {
-        if (!statement.accessesRows()) {
-            return null;
-        }
-        session.schema().provisionalChanges().checkInEffect(statement.catalog());
-
-        return session.schema().tableLocks().findConflict(statement.catalog(), statement::conflictsWith);
     }
 
     private LoopFuture<Void> dispatchCommand(CompiledStatement statement, Portal portal, long rowLimit) {
@@ -369,7 +238,8 @@ public final class StatementExecutor {
                         rowLimit,
                         LoopFuture.completedFuture(RowSource.of(Explainer.explain(session, explain.statement()))));
             case Command.Execute execute ->
-                bindArguments(execute, portal).thenCompose(target -> bindToCatalog(target, ResultCursor.ALL_ROWS));
+                bindArguments(execute, portal)
+                        .thenCompose(target -> binder.bindToCatalog(target, ResultCursor.ALL_ROWS));
             case Command.Export export ->
                 Cursors.copyOut(
                         session, portal, export.options(), TableExport.COLUMNS, TableExport.openRows(session, export));
@@ -378,7 +248,8 @@ public final class StatementExecutor {
             case Command.Ddl ddl
             when ddl.change() == null && !portal.hasAwaitedSchema() -> {
                 portal.markSchemaAwaited();
-                yield SchemaPublisher.awaitEarlierChanges(session).thenCompose(_ -> bindToCatalog(portal, rowLimit));
+                yield SchemaPublisher.awaitEarlierChanges(session)
+                        .thenCompose(_ -> binder.bindToCatalog(portal, rowLimit));
             }
             case Command.Ddl ddl ->
                 completeWithTag(
