@@ -10,6 +10,7 @@ import io.lockstep.storage.PackedRow;
 import io.lockstep.storage.RowCodec;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,6 @@ public final class FanOutBuffer extends Operator {
     private static final int ROW_OFFSET = Long.BYTES + 1;
 
     private final StepContext context;
-    private final Operator input;
     private final KeyEncoder keyEncoder;
 
     /** The other columns are stored as null, because a table's source omits the updates that change only those. */
@@ -34,6 +34,8 @@ public final class FanOutBuffer extends Operator {
 
     /** Null until the stored state has been read. */
     private @Nullable Boolean hasChanges;
+
+    private Operator input;
 
     private boolean isInputComplete;
 
@@ -74,6 +76,11 @@ public final class FanOutBuffer extends Operator {
             case DEFER -> endStep();
             case WAIT -> pause(PollResult.PENDING);
         };
+    }
+
+    /** Inserts an operator before this one, which must stay next to its join. */
+    void decorateInput(UnaryOperator<Operator> decorator) {
+        input = decorator.apply(input);
     }
 
     /** Takes back the current change, whose join key has {@code matches}, and returns true if it is to be joined later. */

@@ -3,10 +3,12 @@ package io.lockstep.projector.operator;
 import com.google.common.primitives.Ints;
 import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
+import io.lockstep.projector.state.StateLoader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.storage.PackedRow;
 import io.lockstep.storage.RowCodec;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,7 @@ public final class GroupTagOperator extends Operator {
     private final KeyEncoder keyEncoder;
     private final SortedMultiset rows;
     private final ByteWriter buffer = new ByteWriter();
+    private final ByteWriter requestedKey = new ByteWriter();
     private final RowBuffer output;
 
     /** The summary row of the group that is crossing the threshold. */
@@ -46,13 +49,13 @@ public final class GroupTagOperator extends Operator {
 
     public GroupTagOperator(StepContext context, StageState state, Operator input, Plan.TagLargeGroups node) {
         this.context = context;
-        this.input = input;
         this.node = node;
         tagColumn = node.types().size() - 1;
         keyEncoder = KeyEncoder.ofColumns(Ints.toArray(node.groupColumns()));
         rows = new SortedMultiset(state);
         output = new RowBuffer(context);
         summary = new RowBuffer(context);
+        this.input = new ReadAheadOperator(context, input, List.of(rows.table()), this::requestState);
     }
 
     @Override
@@ -128,6 +131,16 @@ public final class GroupTagOperator extends Operator {
         long weight = rows.getWeight();
         phase = rows.seekNext() ? Phase.RETRACT_ROW : Phase.READ_INPUT;
         return emit(row, weight);
+    }
+
+    private void requestState(PackedRow row, StateLoader loader) {
+        if (row.getLong(tagColumn) == node.countedTag()) {
+            requestedKey.reset();
+            keyEncoder.writeKey(requestedKey, row);
+            copyWithoutTag(row, buffer);
+            rows.requestElement(requestedKey, buffer, loader);
+            buffer.reset();
+        }
     }
 
     private boolean hasManyRows() {

@@ -2,11 +2,17 @@ package io.lockstep.projector.operator;
 
 import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
+import io.lockstep.projector.state.StateLoader;
+import io.lockstep.projector.state.StateTable;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.packed.PackedExpression;
 import io.lockstep.storage.PackedRow;
 import io.lockstep.storage.RowCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +24,11 @@ import org.jspecify.annotations.Nullable;
  * output row are adjacent, and a view edits it in place.
  */
 public final class JoinOperator extends Operator {
+    /** How many leaves of matches are loaded for each input row, and then at a time during its fan-out. */
+    private static final int FIRST_LEAF_COUNT = 4;
+
+    private static final int FAN_OUT_LEAF_COUNT = 128;
+
     /**
      * One input.
      *
@@ -56,6 +67,11 @@ public final class JoinOperator extends Operator {
     private final boolean interleavesUpdates;
     private final Side left;
     private final Side right;
+    private final Operator leftRows;
+    private final Operator rightRows;
+    private final StateLoader candidateLoader;
+    private final ByteWriter requestedKey = new ByteWriter();
+    private final ByteWriter requestedRow = new ByteWriter();
     private final @Nullable RowEvaluation<Boolean> residual;
     private final ByteWriter buffer = new ByteWriter();
     private final RowBuffer output;
@@ -66,6 +82,7 @@ public final class JoinOperator extends Operator {
     private final Change second = new Change();
     private boolean hasSecond;
     private boolean isAtSecond;
+    private boolean hasEnteredLeaf;
 
     /** A result of the input that was no second half, and has yet to be handled. */
     private @Nullable PollResult deferredResult;
@@ -83,6 +100,10 @@ public final class JoinOperator extends Operator {
         firstRow = new RowBuffer(context);
         this.left = new Side(left, state);
         this.right = new Side(right, state);
+        leftRows = addReadAhead(this.left, this.right, residual != null);
+        rightRows = addReadAhead(this.right, this.left, residual != null);
+        candidateLoader = context.createLoader(
+                List.of(this.left.rows().table(), this.right.rows().table()));
         this.residual = residual == null ? null : new RowEvaluation<>(context, residual::test);
     }
 
@@ -103,11 +124,44 @@ public final class JoinOperator extends Operator {
         return result;
     }
 
+    private Operator addReadAhead(Side side, Side other, boolean hasResidual) {
+        List<StateTable> tables =
+                new ArrayList<>(List.of(side.rows().table(), other.rows().table()));
+        List<SortedMultiset> matchCounts = Stream.of(side, other)
+                .filter(counted -> hasResidual && counted.input().isPreserved())
+                .map(Side::matchCounts)
+                .toList();
+        matchCounts.forEach(counts -> tables.add(counts.table()));
+        UnaryOperator<Operator> decorator = rows -> new ReadAheadOperator(
+                context, rows, tables, (row, loader) -> requestState(side, other, matchCounts, row, loader));
+        if (side.input().operator() instanceof FanOutBuffer fanOuts) {
+            fanOuts.decorateInput(decorator);
+            return fanOuts;
+        }
+        return decorator.apply(side.input().operator());
+    }
+
+    private void requestState(
+            Side side, Side other, List<SortedMultiset> matchCounts, PackedRow row, StateLoader loader) {
+        if (side.keyEncoder().hasNull(row)) {
+            return;
+        }
+        requestedKey.reset();
+        side.keyEncoder().writeKey(requestedKey, row);
+        requestedRow.reset();
+        for (int column : side.input().storedColumns()) {
+            row.copyField(column, requestedRow);
+        }
+        side.rows().requestElement(requestedKey, requestedRow, loader);
+        other.rows().requestFirstLeaves(requestedKey, FIRST_LEAF_COUNT, loader);
+        matchCounts.forEach(counts -> counts.requestFirstLeaves(requestedKey, FIRST_LEAF_COUNT, loader));
+    }
+
     /** Like the methods of the other phases, it returns null if the poll continues. */
     private @Nullable PollResult readInput(Side side, Side other) {
         output.clear();
         firstRow.clear();
-        Operator input = side.input().operator();
+        Operator input = isRightComplete ? leftRows : rightRows;
         PollResult result = deferredResult != null ? deferredResult : input.poll();
         deferredResult = null;
         if (result != PollResult.CHANGE) {
@@ -142,7 +196,7 @@ public final class JoinOperator extends Operator {
     }
 
     private @Nullable PollResult readSecondHalf(Side side) {
-        Operator input = side.input().operator();
+        Operator input = isRightComplete ? leftRows : rightRows;
         PollResult result = input.poll();
         if (result == PollResult.PENDING) {
             return pause(result);
@@ -179,7 +233,7 @@ public final class JoinOperator extends Operator {
 
     private @Nullable PollResult joinCandidate(Side side, Side other) {
         if (residual == null || !residual.isPending()) {
-            if (context.shouldYield()) {
+            if (mustAwaitCandidates(other) || context.shouldYield()) {
                 output.clear();
                 return pause(PollResult.PENDING);
             }
@@ -200,6 +254,19 @@ public final class JoinOperator extends Operator {
         }
         phase = Phase.EMIT_MATCH;
         return emit(buildRow(false, true), extensionSign * other.rows().getWeight());
+    }
+
+    /** Loads the next leaves of a large fan-out in one batch, once the leaf after the current one is not cached. */
+    private boolean mustAwaitCandidates(Side other) {
+        if (hasEnteredLeaf && candidateLoader.isNeeded()) {
+            other.rows().requestFollowingLeaves(2, candidateLoader);
+            if (candidateLoader.hasKeys()) {
+                other.rows().requestFollowingLeaves(FAN_OUT_LEAF_COUNT, candidateLoader);
+                candidateLoader.startLoading();
+            }
+        }
+        hasEnteredLeaf = false;
+        return candidateLoader.isLoading();
     }
 
     /** Returns null if the operator has to wait for the result. */
@@ -235,6 +302,7 @@ public final class JoinOperator extends Operator {
             phase = Phase.JOIN_CANDIDATE;
         } else if (other.rows().seekNext()) {
             context.getFanOutPolicy().countJoinedRow();
+            hasEnteredLeaf = other.rows().isAtLeafStart();
             phase = Phase.JOIN_CANDIDATE;
         } else {
             phase = Phase.STORE_INPUT;

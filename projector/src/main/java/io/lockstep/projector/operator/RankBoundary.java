@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
+import io.lockstep.projector.state.StateLoader;
 import io.lockstep.projector.state.StateRecord;
 import io.lockstep.projector.state.StateTable;
 import io.lockstep.runtime.codec.ByteReader;
@@ -29,6 +30,16 @@ final class RankBoundary {
         this.prefixChanges = prefixChanges;
         boundaries = state.createTable();
         record = state.createCursor();
+    }
+
+    StateTable table() {
+        return boundaries;
+    }
+
+    void requestBoundary(ByteWriter groupKey, StateLoader loader) {
+        if (rank > 0) {
+            loader.addKey(boundaries, groupKey);
+        }
     }
 
     /** Follows the addition or removal of one copy of {@code changed} in {@code rows}, the group {@code groupKey}. */

@@ -3,12 +3,14 @@ package io.lockstep.projector.operator;
 import com.google.common.primitives.Ints;
 import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
+import io.lockstep.projector.state.StateLoader;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.storage.PackedRow;
 import io.lockstep.storage.RowCodec;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Appends {@code row_number}, {@code rank} or {@code dense_rank} to the rows of each group whose rank is at most a bound.
@@ -16,6 +18,9 @@ import java.util.Arrays;
  * tiers of each changed group are ranked again, and only those whose rank has changed are rewritten.
  */
 public final class RankOperator extends Operator {
+    /** These hold the tiers of a usual output. */
+    private static final int TOP_LEAF_COUNT = 2;
+
     private final StepContext context;
     private final Operator input;
     private final Plan.RankFunction function;
@@ -53,7 +58,6 @@ public final class RankOperator extends Operator {
 
     public RankOperator(StepContext context, StageState state, Operator input, Plan.Window window, long maxRank) {
         this.context = context;
-        this.input = input;
         this.maxRank = maxRank;
         function = window.function();
         groupEncoder = KeyEncoder.ofColumns(Ints.toArray(window.partitionColumns()));
@@ -67,6 +71,8 @@ public final class RankOperator extends Operator {
         tier = context.createBuffer();
         position = context.createBuffer();
         output = new RowBuffer(context);
+        this.input = new ReadAheadOperator(
+                context, input, List.of(tiers.table(), tierRows.table(), publishedTiers.table()), this::requestState);
     }
 
     @Override
@@ -99,11 +105,7 @@ public final class RankOperator extends Operator {
     /** Returns whether it has emitted the change, because its tier is published. */
     private boolean addChange(PackedRow row, long weight) {
         context.countValue("a ranked row", orderEncoder.estimateBytes(row) + 2L * row.length());
-        // The leading bytes keep a group or a tier without keys from being empty.
-        group.writeByte(0);
-        groupEncoder.writeKey(group, row);
-        tier.writeByte(0);
-        orderEncoder.writeKey(tier, row);
+        encodeKeys(row);
         if (changedGroups.findWeight(group.array(), group.size()) == 0) {
             changedGroups.add(group, 1);
         }
@@ -129,6 +131,26 @@ public final class RankOperator extends Operator {
         }
         clearGroup();
         return isEmitted;
+    }
+
+    private void requestState(PackedRow row, StateLoader loader) {
+        encodeKeys(row);
+        tiers.requestElement(group, tier, loader);
+        tiers.requestFirstLeaves(group, TOP_LEAF_COUNT, loader);
+        publishedTiers.requestFirstLeaves(group, TOP_LEAF_COUNT, loader);
+        if (function != Plan.RankFunction.ROW_NUMBER) {
+            group.writeBytes(tier.array(), 0, tier.size());
+            tierRows.requestFirstLeaves(group, 1, loader);
+        }
+        clearGroup();
+    }
+
+    private void encodeKeys(PackedRow row) {
+        // The leading bytes keep a group or a tier without keys from being empty.
+        group.writeByte(0);
+        groupEncoder.writeKey(group, row);
+        tier.writeByte(0);
+        orderEncoder.writeKey(tier, row);
     }
 
     private boolean startNextGroup() {

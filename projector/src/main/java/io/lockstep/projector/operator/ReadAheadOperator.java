@@ -8,12 +8,13 @@ import io.lockstep.storage.PackedRow;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes its input on unchanged. While a table is not wholly cached, it first collects some rows and loads the records of
- * their keys. Replicas differ in what they cache, so the input's error rows are delayed too, which keeps the order of the output.
+ * Passes its input on unchanged. While some tables are not wholly cached, it first collects some rows and loads the records that
+ * they need. Replicas differ in what they cache, so the input's error rows are delayed too, which keeps the order of the output.
  */
 public final class ReadAheadOperator extends Operator {
     private static final int MAX_ROW_COUNT = 1024;
@@ -22,14 +23,21 @@ public final class ReadAheadOperator extends Operator {
     /** A wider row ends the batch, and is not copied. */
     private static final int MAX_COPIED_ROW_BYTES = 8 << 10;
 
+    /** Each round loads one more level of a multiset. */
+    private static final int MAX_ROUND_COUNT = 5;
+
+    /** Adds the keys that the processing of a row needs to a loader, and changes no state. */
+    public interface KeyRequester {
+        void requestKeys(PackedRow row, StateLoader loader);
+    }
+
     private record DelayedError(int nextRowIndex, SqlError error, long weight) {}
 
     private final StepContext context;
     private final Operator input;
-    private final KeyEncoder keyEncoder;
+    private final KeyRequester requester;
     private final StateLoader loader;
     private final ByteWriter rows = new ByteWriter();
-    private final ByteWriter key = new ByteWriter();
 
     /** The start of each row, and then the end of the last. */
     private final IntArrayList offsets = IntArrayList.of(0);
@@ -38,16 +46,16 @@ public final class ReadAheadOperator extends Operator {
     private final Queue<DelayedError> errors = new ArrayDeque<>();
     private final PackedRow row = new PackedRow();
     private int rowIndex;
+    private int remainingRoundCount;
 
     /** The result of the input that follows the collected rows. Null while there is no batch. */
     private @Nullable PollResult finalResult;
 
-    /** {@code keyEncoder} computes the key of an input row in {@code table}. */
-    public ReadAheadOperator(StepContext context, Operator input, KeyEncoder keyEncoder, StateTable table) {
+    public ReadAheadOperator(StepContext context, Operator input, List<StateTable> tables, KeyRequester requester) {
         this.context = context;
         this.input = input;
-        this.keyEncoder = keyEncoder;
-        this.loader = context.createLoader(table);
+        this.requester = requester;
+        this.loader = context.createLoader(tables);
     }
 
     @Override
@@ -57,7 +65,10 @@ public final class ReadAheadOperator extends Operator {
                 return forwardResult(input.poll());
             }
             finalResult = collectRows();
-            loader.startLoading();
+            remainingRoundCount = MAX_ROUND_COUNT;
+        }
+        if (remainingRoundCount > 0 && !loader.isLoading()) {
+            requestKeys();
         }
         if (loader.isLoading() || (rowIndex < weights.size() && context.shouldYield())) {
             return pause(PollResult.PENDING);
@@ -67,11 +78,22 @@ public final class ReadAheadOperator extends Operator {
             context.emitError(delayed.error(), delayed.weight());
         }
         if (rowIndex < weights.size()) {
-            int offset = offsets.getInt(rowIndex);
-            row.wrapLazily(rows.array(), offset, offsets.getInt(rowIndex + 1) - offset);
-            return emit(row, weights.getLong(rowIndex++));
+            return emit(wrapRow(rowIndex), weights.getLong(rowIndex++));
         }
         return finishBatch(finalResult);
+    }
+
+    private void requestKeys() {
+        for (int index = 0; index < weights.size(); index++) {
+            requester.requestKeys(wrapRow(index), loader);
+        }
+        loader.startLoading();
+        remainingRoundCount = loader.isLoading() ? remainingRoundCount - 1 : 0;
+    }
+
+    private PackedRow wrapRow(int index) {
+        int offset = offsets.getInt(index);
+        return row.wrapLazily(rows.array(), offset, offsets.getInt(index + 1) - offset);
     }
 
     private PollResult finishBatch(PollResult result) {
@@ -95,9 +117,6 @@ public final class ReadAheadOperator extends Operator {
                 context.redirectErrors((error, weight) -> errors.add(new DelayedError(weights.size(), error, weight)));
         PollResult result;
         while ((result = input.poll()) == PollResult.CHANGE && canCopy(input.row())) {
-            key.reset();
-            keyEncoder.writeKey(key, input.row());
-            loader.addKey(key.array(), 0, key.size());
             input.row().copyAllFields(rows);
             offsets.add(rows.size());
             weights.add(input.weight());

@@ -8,6 +8,7 @@ import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -42,7 +43,7 @@ public interface StepContext {
     ErrorSink redirectErrors(ErrorSink sink);
 
     /** Creates a loader whose completion runs another slice. */
-    StateLoader createLoader(StateTable table);
+    StateLoader createLoader(List<StateTable> tables);
 
     /** Like {@link #emitError}, for a row whose key exceeds {@link ChangeFormat#MAX_KEY_BYTES}. */
     void emitLongKeyError(long weight);

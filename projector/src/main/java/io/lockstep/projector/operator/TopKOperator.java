@@ -2,6 +2,7 @@ package io.lockstep.projector.operator;
 
 import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
+import io.lockstep.projector.state.StateLoader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.storage.KeyCodec;
@@ -19,6 +20,9 @@ public final class TopKOperator extends Operator {
 
     /** One row can enter and one can leave at each end of the window. */
     private static final int MAX_CHANGE_COUNT = 4;
+
+    /** These hold the ends of a usual window. */
+    private static final int WINDOW_LEAF_COUNT = 2;
 
     private final StepContext context;
     private final Operator input;
@@ -39,7 +43,6 @@ public final class TopKOperator extends Operator {
 
     public TopKOperator(StepContext context, StageState state, Operator input, Window window) {
         this.context = context;
-        this.input = input;
         changedRows = Stream.generate(() -> new RowBuffer(context))
                 .limit(MAX_CHANGE_COUNT)
                 .toArray(RowBuffer[]::new);
@@ -50,6 +53,8 @@ public final class TopKOperator extends Operator {
         offsetBoundary =
                 new RankBoundary(state, window.offset(), (changed, weight) -> addWindowChange(changed, -weight));
         endBoundary = new RankBoundary(state, window.end(), this::addWindowChange);
+        this.input = new ReadAheadOperator(
+                context, input, List.of(rows.table(), offsetBoundary.table(), endBoundary.table()), this::requestState);
     }
 
     @Override
@@ -79,17 +84,31 @@ public final class TopKOperator extends Operator {
         long elementBytes = order.estimateBytes(row) + 2L * row.length();
         context.countValue("a sorted row", elementBytes);
         element.reserve((int) elementBytes);
+        encodeRow(row);
+        rows.select(groupKey).add(element, sign);
+        endBoundary.update(groupKey, rows, element, sign);
+        offsetBoundary.update(groupKey, rows, element, sign);
+        groupKey.reset();
+        element.resetAndTrim();
+    }
+
+    private void requestState(PackedRow row, StateLoader loader) {
+        encodeRow(row);
+        rows.requestElement(groupKey, element, loader);
+        rows.requestFirstLeaves(groupKey, WINDOW_LEAF_COUNT, loader);
+        offsetBoundary.requestBoundary(groupKey, loader);
+        endBoundary.requestBoundary(groupKey, loader);
+        groupKey.reset();
+        element.resetAndTrim();
+    }
+
+    private void encodeRow(PackedRow row) {
         order.writeKey(element, row);
         for (int column = 0; column < row.fieldCount(); column++) {
             KeyCodec.writeField(element, row, column);
         }
         SortedElements.appendRow(element, row.array(), row.offset(), row.length());
         groupEncoder.writeKey(groupKey, row);
-        rows.select(groupKey).add(element, sign);
-        endBoundary.update(groupKey, rows, element, sign);
-        offsetBoundary.update(groupKey, rows, element, sign);
-        groupKey.reset();
-        element.resetAndTrim();
     }
 
     private void addWindowChange(ByteWriter changed, int weight) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import io.lockstep.projector.operator.EncodedChange;
 import io.lockstep.projector.operator.FanOutPolicy;
 import io.lockstep.projector.operator.Operator;
@@ -65,6 +66,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     private final FanOutBudget fanOuts;
     private final Checkpointer checkpointer;
     private final List<StageInput> inputs = new ArrayList<>();
+    private final List<StateLoader> loaders = new ArrayList<>();
     private ErrorSink errorSink;
     private Operator root = new UnionOperator(List.of());
 
@@ -266,8 +268,9 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     }
 
     @Override
-    public StateLoader createLoader(StateTable table) {
-        return new StateLoader(state, table, services.scheduler().getLoop(), this::wake, onFailure::accept);
+    public StateLoader createLoader(List<StateTable> tables) {
+        loaders.add(new StateLoader(state, tables, services.scheduler().getLoop(), this::wake, onFailure::accept));
+        return loaders.getLast();
     }
 
     @Override
@@ -503,7 +506,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
                 return Outcome.WAITING;
             }
             if (isInStep && !drainRoot()) {
-                awaitsInput = !isSliceOver && !isComputing;
+                awaitsInput = !isSliceOver && !isComputing && !Iterables.any(loaders, StateLoader::isLoading);
                 return isSliceOver ? Outcome.YIELDED : Outcome.WAITING;
             }
             fanOuts.finishStep();

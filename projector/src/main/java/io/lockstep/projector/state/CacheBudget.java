@@ -1,15 +1,26 @@
 package io.lockstep.projector.state;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The memory that the {@link StateCache}s of a node share. One may use what the others leave. Thread-safe. */
 public final class CacheBudget {
+    private static final long SLOW_READ_NANOS = MICROSECONDS.toNanos(100);
+
+    /** Keeps one preempted read from dominating the mean. */
+    private static final long MAX_SAMPLE_NANOS = MILLISECONDS.toNanos(2);
+
+    private static final int SMOOTHING_READ_COUNT = 64;
+
     private final long capacityBytes;
     private final int cacheCount;
     private final AtomicLong usedBytes = new AtomicLong();
     private final LongAdder missCount = new LongAdder();
     private final LongAdder readAheadCount = new LongAdder();
+    private volatile long meanReadNanos;
 
     public CacheBudget(long capacityBytes, int cacheCount) {
         this.capacityBytes = capacityBytes;
@@ -44,11 +55,18 @@ public final class CacheBudget {
     }
 
     void countReadAhead(int keyCount) {
-        missCount.add(keyCount);
         readAheadCount.add(keyCount);
     }
 
-    void countMiss() {
+    /** Concurrent calls may lose a sample. */
+    void recordMiss(long readNanos) {
         missCount.increment();
+        long mean = meanReadNanos;
+        meanReadNanos = mean + (Math.min(readNanos, MAX_SAMPLE_NANOS) - mean) / SMOOTHING_READ_COUNT;
+    }
+
+    /** Returns whether the recent reads have waited for a disk, and not only for the page cache. */
+    boolean isStoreSlow() {
+        return meanReadNanos > SLOW_READ_NANOS;
     }
 }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.lockstep.runtime.codec.ByteRanges;
 import io.lockstep.runtime.codec.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ public final class SortedMultiset {
     private final List<MultisetNode> path = new ArrayList<>();
 
     private final MultisetNode sibling;
+    /** Serves the requests, which leave the selection and the current element alone. */
+    private final MultisetNode probe;
+
     private MultisetNode leaf;
     private long leafId;
     private int leafIndex;
@@ -37,6 +41,7 @@ public final class SortedMultiset {
         this.state = state;
         nodes = state.createTable(0, MultisetNode.FORMAT);
         sibling = new MultisetNode(state);
+        probe = new MultisetNode(state);
         leaf = getCursor(0);
     }
 
@@ -83,7 +88,7 @@ public final class SortedMultiset {
         if (root.needsSplit()) {
             invalidatePath(1);
             long childId = root.allocateNodeId();
-            MultisetNode child = loadNode(childId, getCursor(1));
+            MultisetNode child = createNode(childId, getCursor(1));
             root.moveTail(0, child);
             root.markInner();
             root.insert(0, MIN_ELEMENT, 0, 0, childId);
@@ -142,6 +147,72 @@ public final class SortedMultiset {
         }
     }
 
+    public StateTable table() {
+        return nodes;
+    }
+
+    /** Returns whether the current element is the first of one of several leaves. */
+    public boolean isAtLeafStart() {
+        return leafIndex == 0 && leafId != ROOT_ID;
+    }
+
+    /**
+     * Adds to {@code loader} the uncached nodes on the way to {@code element} in the multiset of {@code key}. Like the other
+     * requests, it finds only those whose parents are cached, so it is repeated after they have been loaded.
+     */
+    public void requestElement(ByteWriter key, ByteWriter element, StateLoader loader) {
+        requestLeaves(key, ROOT_ID, element.array(), element.size(), 1, loader);
+    }
+
+    public void requestFirstLeaves(ByteWriter key, int leafCount, StateLoader loader) {
+        requestLeaves(key, ROOT_ID, MIN_ELEMENT, 0, leafCount, loader);
+    }
+
+    public void requestLastLeaf(ByteWriter key, StateLoader loader) {
+        requestLeaves(key, ROOT_ID, null, 0, 1, loader);
+    }
+
+    /** Requests {@code leafCount} leaves of the selected multiset, starting with that of the current element. */
+    public void requestFollowingLeaves(int leafCount, StateLoader loader) {
+        copyElement(lastElement);
+        requestLeaves(rootKey, ROOT_ID, lastElement.array(), lastElement.size(), leafCount, loader);
+        lastElement.resetAndTrim();
+    }
+
+    /** Starts at the leaf of {@code bound}, or with null at the last one. Returns how many of {@code leafCount} remain. */
+    private int requestLeaves(
+            ByteWriter key, long nodeId, byte @Nullable [] bound, int length, int leafCount, StateLoader loader) {
+        if (!nodes.hasUncachedKeys()) {
+            return 0;
+        }
+        if (!nodes.findCached(toNodeKey(key, nodeId), probe.record())) {
+            loader.addKey(nodes, toNodeKey(key, nodeId));
+            return leafCount - 1;
+        }
+        if (probe.isLeaf()) {
+            return leafCount - 1;
+        }
+        int firstIndex = bound == null ? probe.size() - 1 : probe.findChildIndex(bound, length);
+        long[] childIds = new long[Math.min(leafCount, probe.size() - firstIndex)];
+        Arrays.setAll(childIds, offset -> probe.getValue(firstIndex + offset));
+        int remainingCount = leafCount;
+        for (int i = 0; i < childIds.length && remainingCount > 0; i++) {
+            remainingCount = requestLeaves(key, childIds[i], bound, length, remainingCount, loader);
+        }
+        return remainingCount;
+    }
+
+    private ByteWriter toNodeKey(ByteWriter key, long nodeId) {
+        if (nodeId == ROOT_ID) {
+            return key;
+        }
+        nodeKey.reset();
+        nodeKey.appendBytes(key.array(), 0, key.size());
+        nodeKey.writeLong(nodeId);
+        nodes.shortenKey(nodeKey, 0);
+        return nodeKey;
+    }
+
     private long addBelow(int depth, byte[] element, int length, long weight) {
         MultisetNode node = path.get(depth);
         if (node.isLeaf()) {
@@ -180,7 +251,7 @@ public final class SortedMultiset {
 
     private void splitChild(MultisetNode parent, int index, MultisetNode child) {
         long siblingId = getRoot().allocateNodeId();
-        child.moveTail(child.size() / 2, loadNode(siblingId, sibling));
+        child.moveTail(child.size() / 2, createNode(siblingId, sibling));
         int offset = sibling.getElementOffset(0);
         int length = sibling.getElementLength(0);
         state.longElements().retain(sibling.bytes(), offset, length);
@@ -245,20 +316,18 @@ public final class SortedMultiset {
         return path.get(depth);
     }
 
+    private MultisetNode createNode(long nodeId, MultisetNode cursor) {
+        cursor.nodeId = nodeId;
+        nodes.findAbsent(toNodeKey(rootKey, nodeId), cursor.record());
+        return cursor;
+    }
+
     private MultisetNode loadNode(long nodeId, MultisetNode cursor) {
         if (cursor.nodeId == nodeId && cursor.record().isValid()) {
             return cursor;
         }
         cursor.nodeId = nodeId;
-        if (nodeId == ROOT_ID) {
-            nodes.find(rootKey, cursor.record());
-        } else {
-            nodeKey.reset();
-            nodeKey.appendBytes(rootKey.array(), 0, rootKey.size());
-            nodeKey.writeLong(nodeId);
-            nodes.shortenKey(nodeKey, 0);
-            nodes.find(nodeKey, cursor.record());
-        }
+        nodes.find(toNodeKey(rootKey, nodeId), cursor.record());
         return cursor;
     }
 }

@@ -24,6 +24,7 @@ public final class StageState {
     private DirtyRecords dirtyRecords = new DirtyRecords(null);
     private @Nullable WriteBack writeBack;
     private long loadedBytes;
+    private long storeVersion;
     private int nextTableNumber;
     private boolean hasInlineLongValues;
     private boolean isClosed;
@@ -113,6 +114,7 @@ public final class StageState {
         if (writeBack != null) {
             writeBack.releaseBatch();
             writeBack = null;
+            storeVersion++;
         }
     }
 
@@ -122,6 +124,14 @@ public final class StageState {
         arena.removeAllPages();
         tables.forEach(table -> cache.addUsedBytes(-table.getIndexBytes()));
         tables.clear();
+    }
+
+    /**
+     * Returns a number that changes when modified records become evictable. While it stays the same, a value that another
+     * thread has read since is current unless its key is cached.
+     */
+    long getStoreVersion() {
+        return storeVersion;
     }
 
     LongElements longElements() {

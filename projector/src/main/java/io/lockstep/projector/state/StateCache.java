@@ -16,6 +16,7 @@ public final class StateCache {
     private static final long MAX_FREE_PAGES_BYTES = 16 << 20;
 
     private final StateReader store;
+    private final EventLoop loop;
     private final CacheBudget budget;
     private final PagePool pagePool;
     private final StatePreloader preloader;
@@ -27,6 +28,7 @@ public final class StateCache {
 
     public StateCache(StateReader store, CacheBudget budget, EventLoop loop) {
         preloader = new StatePreloader(this, loop);
+        this.loop = loop;
         this.store = store;
         this.budget = budget;
         pagePool = new PagePool(Math.min(budget.getGuaranteedBytes() / FREE_PAGES_SHARE, MAX_FREE_PAGES_BYTES));
@@ -64,13 +66,16 @@ public final class StateCache {
         }
     }
 
+    /** Thread-safe. */
     byte @Nullable [] readStored(byte[] storeKey) {
-        budget.countMiss();
-        return store.get(storeKey);
+        long startNanos = loop.nowNanos();
+        byte[] value = store.get(storeKey);
+        budget.recordMiss(loop.nowNanos() - startNanos);
+        return value;
     }
 
-    void countReadAhead(int keyCount) {
-        budget.countReadAhead(keyCount);
+    CacheBudget budget() {
+        return budget;
     }
 
     StateReader store() {

@@ -1,18 +1,13 @@
 package io.lockstep.projector.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A map from key bytes to value bytes, for one operator: the stored keys, of which the stage caches some as records. */
@@ -35,8 +30,7 @@ public final class StateTable {
     /** Every stored key below this one is cached. Null once preloading has finished, or an eviction has ended it. */
     private byte @Nullable [] nextPreloadKey;
 
-    /** The deleted keys that a running scan may still have seen. Null while there is no scan. */
-    private @Nullable Set<ByteKey> keysEvictedDuringScan;
+    private long preloadStoreVersion;
 
     StateTable(StageState state, int tableIndex, byte[] prefix, int initialCapacity, @Nullable ValueFormat format) {
         this.state = state;
@@ -115,57 +109,57 @@ public final class StateTable {
 
     /** Returns the key in the store of a record that is not cached, or null. Long keys are left to {@link #find}. */
     byte @Nullable [] findUncachedStoreKey(byte[] key, int keyOffset, int keyLength) {
-        return keyLength > MAX_KEY_BYTES
+        return !hasUncachedKeys
+                        || keyLength > MAX_KEY_BYTES
                         || index.find(KeyCodec.hash(key, keyOffset, keyLength), key, keyOffset, keyLength) != 0
                 ? null
                 : toStoreKey(key, keyOffset, keyLength);
     }
 
-    /** Caches the {@code values} of the first of {@code storeKeys}. The value of an absent key is empty. */
-    void addLoadedRecords(List<byte[]> storeKeys, List<byte[]> values) {
-        for (int i = 0; i < values.size(); i++) {
-            addRecordIfAbsent(storeKeys.get(i), values.get(i).length == 0 ? null : values.get(i));
+    /** Like {@link #find(ByteWriter, StateRecord)}, for a key that has no value, so that the store is not read. */
+    void findAbsent(ByteWriter key, StateRecord record) {
+        if (!findCached(key, record)) {
+            record.moveTo(addRecord(KeyCodec.hash(key.array(), 0, key.size()), key.array(), 0, key.size(), null));
         }
-        state.cache().countReadAhead(values.size());
-        requestPreloading();
+    }
+
+    /** Moves {@code record} to {@code key} and returns true if that is cached. */
+    boolean findCached(ByteWriter key, StateRecord record) {
+        long address = index.find(KeyCodec.hash(key.array(), 0, key.size()), key.array(), 0, key.size());
+        if (address != 0) {
+            record.moveTo(address);
+        }
+        return address != 0;
     }
 
     /** Returns the first key of the next {@link StatePreloader.Batch}, or null if preloading has ended. */
     byte @Nullable [] startPreloadBatch() {
-        keysEvictedDuringScan = nextPreloadKey == null || state.isClosed() ? null : new HashSet<>();
-        return keysEvictedDuringScan == null ? null : nextPreloadKey;
+        preloadStoreVersion = state.getStoreVersion();
+        return state.isClosed() ? null : nextPreloadKey;
     }
 
     byte[] getEndKey() {
         return KeyCodec.prefixEnd(prefix);
     }
 
-    /**
-     * Caches {@code batch}, which is null after a failure, and returns whether another should follow. A modified record stays
-     * cached until it is written, so the batch is current for every key that is not cached and was not evicted meanwhile.
-     */
+    /** Caches {@code batch}, which is null after a failure, unless it may be outdated. Returns whether another should follow. */
     boolean finishPreloadBatch(StatePreloader.@Nullable Batch batch) {
-        Set<ByteKey> evictedKeys = requireNonNull(keysEvictedDuringScan);
-        keysEvictedDuringScan = null;
         if (batch == null || nextPreloadKey == null || state.isClosed()) {
             nextPreloadKey = null;
-            return false;
-        }
-        // Ends the preloading if a record is malformed.
-        nextPreloadKey = null;
-        for (int i = 0; i < batch.keys().size(); i++) {
-            if (evictedKeys.isEmpty()
-                    || !evictedKeys.contains(new ByteKey(batch.keys().get(i)))) {
+        } else if (preloadStoreVersion == state.getStoreVersion()) {
+            // Ends the preloading if a record is malformed.
+            nextPreloadKey = null;
+            for (int i = 0; i < batch.keys().size(); i++) {
                 addRecordIfAbsent(batch.keys().get(i), batch.values().get(i));
             }
+            nextPreloadKey = batch.nextKey();
+            hasUncachedKeys = nextPreloadKey != null;
         }
-        nextPreloadKey = batch.nextKey();
-        hasUncachedKeys = nextPreloadKey != null;
-        return hasUncachedKeys;
+        return nextPreloadKey != null;
     }
 
-    private void requestPreloading() {
-        if (nextPreloadKey != null && keysEvictedDuringScan == null) {
+    void requestPreloading() {
+        if (nextPreloadKey != null) {
             state.cache().preloader().addTable(this);
         }
     }
@@ -204,9 +198,6 @@ public final class StateTable {
         if (RecordHeader.getValueLength(page, offset) > 0) {
             hasUncachedKeys = true;
             nextPreloadKey = null;
-        } else if (keysEvictedDuringScan != null) {
-            keysEvictedDuringScan.add(new ByteKey(
-                    toStoreKey(page, offset + RecordHeader.BYTES, RecordHeader.getKeyLength(page, offset))));
         }
     }
 
@@ -233,7 +224,7 @@ public final class StateTable {
         return address;
     }
 
-    private void addRecordIfAbsent(byte[] storeKey, byte @Nullable [] stored) {
+    void addRecordIfAbsent(byte[] storeKey, byte @Nullable [] stored) {
         int keyLength = storeKey.length - prefix.length;
         long hash = KeyCodec.hash(storeKey, prefix.length, keyLength);
         // Release 0.3.0 stored longer keys, which no lookup can reach.

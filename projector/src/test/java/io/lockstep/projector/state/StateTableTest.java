@@ -1,8 +1,10 @@
 package io.lockstep.projector.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.google.common.primitives.Ints;
+import com.google.common.reflect.Reflection;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.simulation.Simulation;
@@ -12,6 +14,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,8 +76,7 @@ class StateTableTest {
 
     @Test
     void aKeyThatIsDeletedAndEvictedDuringAScanStaysDeleted() {
-        var budget = new CacheBudget(1, 1);
-        var cache = createCache(budget);
+        var cache = createCache(new CacheBudget(1, 1));
         var state = new StageState(cache, PREFIX, true);
         Counters counters = new Counters(state);
         byte[] startKey = counters.table().startPreloadBatch();
@@ -88,7 +91,46 @@ class StateTableTest {
 
         assertThat(counters.getCount(0)).isZero();
         assertThat(counters.getCount(2)).isOne();
-        assertThat(budget.missCount()).isOne();
+    }
+
+    @Test
+    void aValueThatIsChangedAndEvictedDuringItsLoadKeepsTheChange() {
+        var cache = createCache(new CacheBudget(1, 1));
+        var state = new StageState(cache, PREFIX, true);
+        Counters counters = new Counters(state);
+        List<Runnable> completions = new ArrayList<>();
+        var loader = new StateLoader(
+                state, List.of(counters.table()), deferCompletions(completions), () -> {}, e -> fail(e));
+        IntStream.range(0, 16)
+                .forEach(key -> loader.addKey(counters.table(), SortedMultisetTest.toWriter(Ints.toByteArray(key))));
+        loader.startLoading();
+
+        checkAndSetCount(counters, 0, 2);
+        SortedMultisetTest.writeBack(state, store);
+        cache.evictExcess();
+        assertThat(completions).isNotEmpty();
+        completions.forEach(Runnable::run);
+
+        assertThat(counters.getCount(0)).isEqualTo(2);
+    }
+
+    @Test
+    void aSingleKeyIsLoadedOffTheLoopOnlyWhileReadsAreSlow() {
+        var budget = new CacheBudget(1, 1);
+        var state = new StageState(createCache(budget), PREFIX, true);
+        StateTable table = state.createTable();
+        var loader = new StateLoader(state, List.of(table), loop, () -> {}, e -> fail(e));
+        loader.addKey(table, SortedMultisetTest.toWriter(Ints.toByteArray(0)));
+        loader.startLoading();
+        assertThat(loader.isLoading()).isFalse();
+
+        IntStream.range(0, 20).forEach(_ -> budget.recordMiss(500_000));
+        loader.addKey(table, SortedMultisetTest.toWriter(Ints.toByteArray(0)));
+        loader.startLoading();
+        assertThat(loader.isLoading()).isTrue();
+
+        IntStream.range(0, 100).forEach(_ -> budget.recordMiss(10_000));
+        assertThat(budget.isStoreSlow()).isFalse();
     }
 
     @Test
@@ -161,6 +203,16 @@ class StateTableTest {
         assertThat(table.getCount(key)).isEqualTo(expectedCounts[key]);
         expectedCounts[key] = count;
         table.cursor().setValue(Counters.createValue(key, count), 0, count);
+    }
+
+    /** Returns a loop that runs blocking work at once, and adds its callback to {@code completions}. */
+    @SuppressWarnings("unchecked")
+    private static EventLoop deferCompletions(List<Runnable> completions) {
+        return Reflection.newProxy(EventLoop.class, (_, _, arguments) -> {
+            Object result = ((Callable<?>) arguments[0]).call();
+            completions.add(() -> ((Consumer<Object>) arguments[1]).accept(result));
+            return null;
+        });
     }
 
     private StateCache createCache(CacheBudget budget) {

@@ -4,15 +4,19 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.projector.operator.KeyEncoder;
 import io.lockstep.projector.operator.Operator;
+import io.lockstep.projector.operator.ReadAheadOperator;
 import io.lockstep.projector.operator.RowBuffer;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
+import io.lockstep.projector.state.StateLoader;
+import io.lockstep.projector.state.StateTable;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.PackedRow;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +43,7 @@ public final class AggregateOperator extends Operator {
     private final @Nullable SortedMultiset keyVariants;
 
     private final ByteWriter keyVariant = new ByteWriter();
+    private final ByteWriter requestedKey = new ByteWriter();
     private final RowBatch batch;
     private final RowBuffer newOutput;
     private boolean needsInitialRow;
@@ -62,7 +67,18 @@ public final class AggregateOperator extends Operator {
         group = layout.createGroup();
         changedGroups = new ChangedGroups(state);
         keyVariants = keyTypes.stream().allMatch(SqlType::hasUniqueRepresentation) ? null : new SortedMultiset(state);
-        batch = new RowBatch(context, input, group.table());
+        List<StateTable> tables = new ArrayList<>(layout.listMultisetTables());
+        tables.add(group.table());
+        if (keyVariants != null) {
+            tables.add(keyVariants.table());
+        }
+        KeyEncoder inputKeyEncoder = KeyEncoder.ofColumns(input.keyFields());
+        var rows = new ReadAheadOperator(
+                context,
+                input.operator(),
+                tables,
+                (row, loader) -> requestState(row, inputKeyEncoder, input.argumentFields(), loader));
+        batch = new RowBatch(context, new Input(rows, input.keyFields(), input.argumentFields()), group.table());
         needsInitialRow = keyTypes.isEmpty() && ownsEmptyKey && context.isInitialStep();
     }
 
@@ -111,6 +127,20 @@ public final class AggregateOperator extends Operator {
             batch.advance();
         }
         return true;
+    }
+
+    private void requestState(PackedRow row, KeyEncoder inputKeyEncoder, int[] argumentFields, StateLoader loader) {
+        requestedKey.reset();
+        inputKeyEncoder.writeKey(requestedKey, row);
+        loader.addKey(group.table(), requestedKey);
+        if (keyVariants != null) {
+            keyVariants.requestFirstLeaves(requestedKey, 1, loader);
+        }
+        for (int i = 0; i < accumulators.length; i++) {
+            if (argumentFields[i] >= 0 && !row.isNull(argumentFields[i])) {
+                accumulators[i].requestState(requestedKey, row.array(), row.getFieldOffset(argumentFields[i]), loader);
+            }
+        }
     }
 
     private void markChanged() {

@@ -3,6 +3,7 @@ package io.lockstep.projector.operator.aggregate;
 import io.lockstep.projector.operator.SortedElements;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.projector.state.SortedMultiset;
+import io.lockstep.projector.state.StateLoader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.RowCodec;
 import java.util.Arrays;
@@ -35,6 +36,14 @@ final class DistinctAccumulator implements Accumulator {
         }
         element.resetAndTrim();
         representative.resetAndTrim();
+    }
+
+    @Override
+    public void requestState(ByteWriter groupKey, byte[] row, int offset, StateLoader loader) {
+        SortedElements.encodeField(element, row, offset);
+        values.requestElement(groupKey, element, loader);
+        element.reset();
+        delegate.requestState(groupKey, row, offset, loader);
     }
 
     @Override

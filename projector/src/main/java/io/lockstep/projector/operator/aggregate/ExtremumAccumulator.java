@@ -3,6 +3,7 @@ package io.lockstep.projector.operator.aggregate;
 import io.lockstep.projector.operator.SortedElements;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.projector.state.SortedMultiset;
+import io.lockstep.projector.state.StateLoader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.RowCodec;
 
@@ -26,6 +27,18 @@ final class ExtremumAccumulator implements Accumulator {
         SortedElements.encodeField(element, row, offset);
         values.select(group.key).add(element, weight);
         element.resetAndTrim();
+    }
+
+    @Override
+    public void requestState(ByteWriter groupKey, byte[] row, int offset, StateLoader loader) {
+        SortedElements.encodeField(element, row, offset);
+        values.requestElement(groupKey, element, loader);
+        element.reset();
+        if (isMaximum) {
+            values.requestLastLeaf(groupKey, loader);
+        } else {
+            values.requestFirstLeaves(groupKey, 1, loader);
+        }
     }
 
     @Override

@@ -3,12 +3,16 @@ package io.lockstep.projector.operator.aggregate;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
+import io.lockstep.projector.state.StateTable;
 import io.lockstep.sql.plan.AggregateCall;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Creates the accumulators of one operator, and assigns them the slots of a {@link Group}. */
 final class GroupLayout {
     private final StepContext context;
     private final StageState state;
+    private final List<StateTable> multisetTables = new ArrayList<>();
     private int counterCount;
     private int sumCount;
 
@@ -34,13 +38,22 @@ final class GroupLayout {
             case COUNT -> new CountAccumulator(this);
             case SUM -> createSum(call);
             case AVG -> new AverageAccumulator(createSum(call), new CountAccumulator(this));
-            case MIN, BOOL_AND -> new ExtremumAccumulator(context, new SortedMultiset(state), false);
-            case MAX, BOOL_OR -> new ExtremumAccumulator(context, new SortedMultiset(state), true);
-            case STRING_AGG, ARRAY_AGG, JSONB_AGG -> new ListAccumulator(context, new SortedMultiset(state), call);
+            case MIN, BOOL_AND -> new ExtremumAccumulator(context, createMultiset(), false);
+            case MAX, BOOL_OR -> new ExtremumAccumulator(context, createMultiset(), true);
+            case STRING_AGG, ARRAY_AGG, JSONB_AGG -> new ListAccumulator(context, createMultiset(), call);
         };
-        return call.isDistinct()
-                ? new DistinctAccumulator(context, new SortedMultiset(state), accumulator)
-                : accumulator;
+        return call.isDistinct() ? new DistinctAccumulator(context, createMultiset(), accumulator) : accumulator;
+    }
+
+    /** Returns the tables of the accumulators' multisets. */
+    List<StateTable> listMultisetTables() {
+        return multisetTables;
+    }
+
+    private SortedMultiset createMultiset() {
+        var multiset = new SortedMultiset(state);
+        multisetTables.add(multiset.table());
+        return multiset;
     }
 
     private Accumulator createSum(AggregateCall call) {

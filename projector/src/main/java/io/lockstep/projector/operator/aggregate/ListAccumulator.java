@@ -4,6 +4,7 @@ import com.google.common.base.Joiner;
 import io.lockstep.projector.operator.SortedElements;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.projector.state.SortedMultiset;
+import io.lockstep.projector.state.StateLoader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.function.AggregateFunction;
 import io.lockstep.sql.plan.AggregateCall;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class ListAccumulator implements Accumulator {
     /** The heap of a decoded value besides its bytes. */
     private static final int VALUE_OVERHEAD_BYTES = 32;
+
+    /** The result reads every element. The rest of a longer list is read when it is needed. */
+    private static final int REQUESTED_LEAF_COUNT = 16;
 
     private final StepContext context;
     private final SortedMultiset elements;
@@ -49,6 +53,11 @@ final class ListAccumulator implements Accumulator {
         SortedElements.appendRow(element, row, argumentsOffset, keysOffset - argumentsOffset);
         elements.select(group.key).add(element, weight);
         element.resetAndTrim();
+    }
+
+    @Override
+    public void requestState(ByteWriter groupKey, byte[] row, int offset, StateLoader loader) {
+        elements.requestFirstLeaves(groupKey, REQUESTED_LEAF_COUNT, loader);
     }
 
     @Override

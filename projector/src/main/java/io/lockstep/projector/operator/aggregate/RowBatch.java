@@ -2,7 +2,6 @@ package io.lockstep.projector.operator.aggregate;
 
 import io.lockstep.projector.operator.KeyEncoder;
 import io.lockstep.projector.operator.Operator;
-import io.lockstep.projector.operator.ReadAheadOperator;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.projector.state.StateTable;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -44,7 +43,7 @@ final class RowBatch {
         this.groups = groups;
         bytes = context.createBuffer();
         keyEncoder = KeyEncoder.ofColumns(input.keyFields());
-        rows = new ReadAheadOperator(context, input.operator(), keyEncoder, groups);
+        rows = input.operator();
         offsetsPerRow = 3 + input.argumentFields().length;
         offsets = new int[MAX_ROW_COUNT * offsetsPerRow];
     }

@@ -38,6 +38,7 @@ public final class LookupDistributor extends Operator {
     private final Consumer<EncodedChange> sink;
     private final ReferencedKey key;
     private final StateLoader loader;
+    private final ByteWriter requestedKey = new ByteWriter();
     private final IntArrayList partitions = new IntArrayList();
     private final EncodedChange output = new EncodedChange();
 
@@ -64,8 +65,8 @@ public final class LookupDistributor extends Operator {
         this.keyCount = keyCount;
         keyEncoder = KeyEncoder.ofLeadingColumns(keyCount);
         key = new ReferencedKey(state, lookups.size());
-        loader = context.createLoader(key.table());
-        this.references = new ReadAheadOperator(context, references, keyEncoder, key.table());
+        loader = context.createLoader(List.of(key.table()));
+        this.references = new ReadAheadOperator(context, references, List.of(key.table()), this::requestReferencedKey);
     }
 
     /** Applies the lookups' changes first, so that a new reference receives only the final version of a row. */
@@ -91,7 +92,7 @@ public final class LookupDistributor extends Operator {
         if (!isEncoderComplete && encoders[lookupIndex].poll() == PollResult.END) {
             isEncoderComplete = true;
             if (loader.isNeeded()) {
-                heldChanges.forEachKey(loader::addKey);
+                heldChanges.forEachKey((bytes, offset, length) -> loader.addKey(key.table(), bytes, offset, length));
                 loader.startLoading();
             }
         }
@@ -145,6 +146,12 @@ public final class LookupDistributor extends Operator {
                 sink.accept(change);
             }
         }
+    }
+
+    private void requestReferencedKey(PackedRow row, StateLoader referenceLoader) {
+        requestedKey.reset();
+        keyEncoder.writeKey(requestedKey, row);
+        referenceLoader.addKey(key.table(), requestedKey);
     }
 
     private void addReferences(PackedRow row, long weight) {
