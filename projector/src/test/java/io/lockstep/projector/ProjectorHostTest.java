@@ -91,7 +91,8 @@ class ProjectorHostTest {
                             fixture.createView(query, random.nextBoolean(), random.nextInt(1, 4), random.nextInt(1, 4)))
                     .toList();
             int spanCount = 0;
-            for (int step = 0; step < 8; step++) {
+            // Few keys and a large budget defer rarely, and then need further steps to reach the required spans.
+            for (int step = 0; step < 8 || (spanCount <= 8 && step < 16); step++) {
                 for (int cut = 0; cut < 6; cut++) {
                     changeRandomRows(fixture, keyCount, random.nextInt(keyCount / 2));
                     fixture.publishCut();
