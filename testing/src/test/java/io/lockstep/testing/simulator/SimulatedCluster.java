@@ -349,11 +349,13 @@ public final class SimulatedCluster {
     public List<String> executeWithRetries(String sql) {
         List<Response> responses = new ArrayList<>();
         waitUntil(RECOVERY_TIMEOUT, () -> {
-            List<Integer> runningIds = nodeIds.stream()
-                    .filter(nodeId -> simulation.node(nodeId).isRunning())
-                    .toList();
+            List<Integer> gatewayIds =
+                    nodeIds.stream().filter(this::acceptsClients).toList();
+            if (gatewayIds.isEmpty()) {
+                return "liveness: no node accepts clients";
+            }
             responses.add(executeAndWait(
-                    simulation.drawElement(runningIds), "SET lockstep.read_consistency = 'latest'", sql));
+                    simulation.drawElement(gatewayIds), "SET lockstep.read_consistency = 'latest'", sql));
             return responses.getLast().isSuccess() ? "" : "liveness: " + responses.getLast() + " for " + sql;
         });
         return responses.getLast().results().getLast();
