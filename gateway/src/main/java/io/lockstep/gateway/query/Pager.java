@@ -30,7 +30,7 @@ final class Pager {
     private static final long MAX_LOCAL_WAIT_NANOS = MILLISECONDS.toNanos(100);
 
     /** As much as the connection's output would buffer before it is sent. */
-    private static final int MAX_HELD_BYTES = 128 << 10;
+    static final int MAX_HELD_BYTES = 128 << 10;
 
     private final Session session;
     private final PreparedRead read;

@@ -3,6 +3,7 @@ package io.lockstep.gateway.statement;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.query.Explainer;
+import io.lockstep.gateway.query.HeldPages;
 import io.lockstep.gateway.query.RecoverableRead;
 import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.query.TableExport;
@@ -282,7 +283,15 @@ public final class StatementExecutor {
                                 .getQuery()
                                 .evaluateSingleRow(session, portal.parameters().decode())
                                 .thenCompose(row -> sendSingleRow(portal, tag, row))
-                        : sendResult(portal, tag, rowLimit, Cursors.openQuery(session, statement, portal));
+                        : sendResult(
+                                portal,
+                                tag,
+                                rowLimit,
+                                Cursors.openQuery(session, statement, portal)
+                                        .thenApply(rows -> rowLimit == ResultCursor.ALL_ROWS
+                                                        && statement.getQuery().readsStoredRows()
+                                                ? new HeldPages(rows)
+                                                : rows));
         return outcome.thenRun(() -> meter.finish(session.lane().loop(), startNanos));
     }
 

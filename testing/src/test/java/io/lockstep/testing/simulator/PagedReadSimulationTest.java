@@ -32,6 +32,13 @@ class PagedReadSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void smallResultOfSeveralInputsIsReadAgainAtANewerCut() {
+        assertThat(queryAcrossRestart(
+                        "SELECT 0 UNION ALL SELECT id FROM history WHERE customer_id = 1 AND id % 3000 = 0"))
+                .isEqualTo("0;6000;9000");
+    }
+
+    @Test
     void resultWhoseRowsWereSentIsNotRepeated() {
         assertThat(queryAcrossRestart("SELECT id, repeat('x', 100) FROM history WHERE customer_id = 1"))
                 .isEqualTo("ERROR 72000");
