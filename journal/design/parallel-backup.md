@@ -36,4 +36,14 @@ About 6 million rows in 64 shards, on six nodes of four cores and 8g on one 32-c
 That is 2.8 times as fast, in a run too short to keep 16 connections busy. At the measured 1.8 million rows/s, 2.3 billion rows would take 21 minutes; that is an extrapolation. In a smaller test on a busy
 machine, the nodes used 3.9 to 5.2 s of CPU instead of 6.1 to 6.8, because the gateway no longer converts rows.
 
-A restore already loads in parallel, but still cannot resume.
+## Resuming a restore
+
+A file loads in many transactions, so after a failure some of its rows exist. The packed `COPY` therefore skips existing primary keys, and a file can simply be repeated. A table whose saved columns do not identify its rows is emptied and loaded again.
+
+| Where the list of loaded files is | Verdict |
+| --- | --- |
+| In the backup's directory | Not built. A backup may be read-only, and be restored into several clusters |
+| In a file of the client | Not built. It is lost with that machine, and says nothing about what has happened to the cluster since |
+| **In a table of the cluster, named after the backup** | Built. It needs no option, and its existence proves that the cluster holds an unfinished restore of this backup |
+
+The manifest lists files by table and shard. A shard of the full size has about 130, so 16 connections that follow that order would all write to one shard. They now take the files in a shuffled order. That effect was not measured.

@@ -67,8 +67,8 @@ public final class BackupCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
-        checkArgument(connectionCount > 0, "--jobs must be positive, but is %s", connectionCount);
         DatabaseUrl url = source.parseUrl();
+        var workers = new RetryingWorkers(url, connectionCount);
         checkArgument(
                 resumes || !BackupJournal.existsIn(directory),
                 "directory %s holds an interrupted backup; continue it with --resume, or choose another directory",
@@ -80,7 +80,7 @@ public final class BackupCommand implements Callable<Integer> {
         String readConsistency;
         try (RowProgress progress = new RowProgress("Saving", RowProgress.UNKNOWN_TOTAL);
                 RetryingConnection connection = new RetryingConnection(url, 0)) {
-            new TableSaver(directory, url, connectionCount, catalog, journal, progress).saveTables();
+            new TableSaver(directory, workers, catalog, journal, progress).saveTables();
             laterValues = connection.run(BackupCommand::fetchSequenceState).values();
             readConsistency = connection.run(BackupCommand::fetchReadConsistency);
         } catch (SQLException e) {

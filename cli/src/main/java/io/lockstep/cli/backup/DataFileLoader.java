@@ -16,10 +16,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -40,47 +38,55 @@ final class DataFileLoader {
     private final boolean keepsStoredSpaces;
     private final ReadWriteLock wideRowLock = new ReentrantReadWriteLock(true);
 
-    private final Set<String> ambiguousTableNames = new ConcurrentSkipListSet<>();
-
     DataFileLoader(Path directory, Catalog catalog, int formatVersion) {
         this.directory = directory;
         this.catalog = catalog;
         keepsStoredSpaces = formatVersion != Manifest.PADDED_FORMAT_VERSION;
     }
 
-    /** Returns the number of rows. {@link #reloadAmbiguousTables} must follow the last file. */
-    long loadFile(Database database, DataFile dataFile) throws IOException, SQLException {
+    /**
+     * Returns false if the file needs {@link #reloadTable}.
+     *
+     * @param isRepeated whether an earlier attempt may have loaded some of its rows
+     */
+    boolean tryLoadFile(Database database, DataFile dataFile, boolean isRepeated) throws IOException, SQLException {
         Table table = requireNonNull(catalog.findTable(dataFile.table()));
+        boolean hasPaddedKeys = !new PaddedKeys(table).isEmpty();
+        boolean identifiesRows =
+                table.getVisibleColumns().containsAll(table.primaryKey()) && (keepsStoredSpaces || !hasPaddedKeys);
+        if (isRepeated && !identifiesRows) {
+            return false;
+        }
         try {
-            return copyRows(database, table, dataFile, _ -> {});
+            long rowCount = copyRows(database, table, dataFile, _ -> {});
+            boolean isComplete = isRepeated || rowCount == dataFile.rowCount();
+            checkState(isComplete || hasPaddedKeys, "loaded %s rows from %s", rowCount, dataFile);
+            return isComplete;
         } catch (SQLException e) {
-            if (!SqlState.UNIQUE_VIOLATION.equals(e.getSQLState()) || new PaddedKeys(table).isEmpty()) {
+            if (!SqlState.UNIQUE_VIOLATION.equals(e.getSQLState()) || !hasPaddedKeys) {
                 throw e;
             }
-            ambiguousTableNames.add(table.name());
-            return 0;
+            return false;
         }
     }
 
-    /** Loads the tables with {@link PaddedKeys} again, which takes memory for every key, and returns a warning for each. */
-    List<String> reloadAmbiguousTables(Database database, List<DataFile> dataFiles) throws IOException, SQLException {
-        List<String> warnings = new ArrayList<>();
-        for (String name : ambiguousTableNames) {
-            Table table = requireNonNull(catalog.findTable(name));
-            PaddedKeys keys = new PaddedKeys(table);
-            database.execute("TRUNCATE " + Database.qualifyName(name));
-            for (DataFile dataFile : dataFiles) {
-                if (dataFile.table().equals(name)) {
-                    copyRows(database, table, dataFile, keys::separateKeys);
-                }
-            }
-            warnings.add(
-                    "%d rows of table \"%s\" repeat a char(n) key except for trailing spaces, and the backup does not say which row had them; check the rows that reference them"
-                            .formatted(keys.getChangedRowCount(), name));
+    /** Empties a table and loads all its files, which takes memory for each of its {@link PaddedKeys}. Returns any warning. */
+    Optional<String> reloadTable(Database database, List<DataFile> dataFiles) throws IOException, SQLException {
+        Table table = requireNonNull(catalog.findTable(dataFiles.getFirst().table()));
+        PaddedKeys keys = new PaddedKeys(table);
+        database.execute("TRUNCATE " + Database.qualifyName(table.name()));
+        for (DataFile dataFile : dataFiles) {
+            long rowCount = copyRows(database, table, dataFile, keys::separateKeys);
+            checkState(rowCount == dataFile.rowCount(), "loaded %s rows from %s", rowCount, dataFile);
         }
-        return warnings;
+        return keys.getChangedRowCount() == 0
+                ? Optional.empty()
+                : Optional.of(
+                        "%d rows of table \"%s\" repeat a char(n) key except for trailing spaces, and the backup does not say which row had them; check the rows that reference them"
+                                .formatted(keys.getChangedRowCount(), table.name()));
     }
 
+    /** Returns the number of rows whose primary key was new. */
     private long copyRows(Database database, Table table, DataFile dataFile, Consumer<@Nullable Object[]> editor)
             throws IOException, SQLException {
         byte[] text = readText(dataFile);
@@ -96,10 +102,7 @@ final class DataFileLoader {
         Lock lock = hasWideRow ? wideRowLock.writeLock() : wideRowLock.readLock();
         lock.lock();
         try {
-            long rowCount =
-                    database.getCopyManager().copyIn(sql, new ByteArrayInputStream(packed.array(), 0, packed.size()));
-            checkState(rowCount == dataFile.rowCount(), "loaded %s rows from %s", rowCount, dataFile);
-            return rowCount;
+            return database.getCopyManager().copyIn(sql, new ByteArrayInputStream(packed.array(), 0, packed.size()));
         } finally {
             lock.unlock();
         }

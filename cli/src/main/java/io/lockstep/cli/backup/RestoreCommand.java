@@ -4,8 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lockstep.cli.backup.Manifest.DataFile;
 import io.lockstep.cli.transfer.Database;
-import io.lockstep.cli.transfer.ParallelLoader;
-import io.lockstep.cli.transfer.RowProgress;
+import io.lockstep.client.DatabaseUrl;
 import io.lockstep.client.UrlOption;
 import io.lockstep.protocol.cluster.ReadFreshness;
 import io.lockstep.protocol.layout.ViewQueryValidator;
@@ -19,13 +18,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,53 +35,100 @@ import picocli.CommandLine.Parameters;
  * is built once. The foreign keys need no validation, because a cut contains every row that its rows reference.
  * Checks are added last too, because a row that an earlier release accepted must not be lost to a corrected function.
  */
-@Command(name = "restore", description = "Load a backup into an empty cluster of any size and shard count.")
+@Command(
+        name = "restore",
+        description = "Load a backup into an empty cluster of any size and shard count, or continue doing so.")
 @SuppressWarnings("NullAway.Init") // picocli sets the required fields.
 public final class RestoreCommand implements Callable<Integer> {
+    private static final int CONNECTIONS_PER_HOST = 4;
+    private static final int MAX_DEFAULT_CONNECTIONS = 16;
+
     @Mixin
     UrlOption target;
 
     @Parameters(paramLabel = "DIR", description = "A directory written by `lockstep backup`.")
     Path directory;
 
-    @Option(names = "--jobs", description = "Number of connections.")
-    int connectionCount = 4;
+    @Option(names = "--jobs", description = "Number of connections. Default: 4 for each host of the URL, at most 16.")
+    @Nullable
+    Integer connectionCount;
 
     @Override
-    public Integer call() throws IOException, SQLException, InterruptedException, ExecutionException {
+    public Integer call() throws IOException, SQLException, InterruptedException {
+        DatabaseUrl url = target.parseUrl();
+        var workers = new RetryingWorkers(
+                url,
+                connectionCount != null
+                        ? connectionCount
+                        : Math.min(CONNECTIONS_PER_HOST * url.hosts().size(), MAX_DEFAULT_CONNECTIONS));
         Manifest manifest = Manifest.read(directory);
         Catalog saved = Codec.of(Catalog.class).decode(manifest.catalog().readVerified(directory));
-        for (DataFile dataFile : manifest.dataFiles()) {
-            dataFile.file().readVerified(directory);
-        }
-        try (Database database = Database.connect(target.parseUrl(), 0)) {
+        workers.runAll(manifest.dataFiles(), (_, dataFile) -> dataFile.file().readVerified(directory));
+        RestoreProgress progress = new RestoreProgress(manifest);
+        Catalog catalog;
+        DataFileLoader loader;
+        Catalog created;
+        boolean isResumed;
+        List<DataFile> unloadedFiles;
+        try (Database database = Database.connect(url, 0)) {
             Catalog existing = database.fetchCatalog();
             Database.checkFeatureVersion(existing);
-            Catalog catalog = CatalogRebinder.rebindCatalog(saved, ViewQueryValidator::validate);
-            List<String> relationNames = Stream.concat(
-                            existing.getRelations().stream(), existing.listDeclarations(Declaration.class).stream())
-                    .filter(object -> !(object instanceof Declaration.Database))
-                    .map(CatalogObject::name)
-                    .toList();
-            checkArgument(
-                    relationNames.isEmpty(), "restore needs an empty cluster, but this one has %s", relationNames);
+            catalog = CatalogRebinder.rebindCatalog(saved, ViewQueryValidator::validate);
+            loader = new DataFileLoader(directory, catalog, manifest.formatVersion());
+            isResumed = existing.findTable(progress.getTableName()) != null;
             SchemaRestorer schema = new SchemaRestorer(database, catalog);
-            DataFileLoader loader = new DataFileLoader(directory, catalog, manifest.formatVersion());
-            Set<String> unindexedTableNames = new HashSet<>();
-            for (DataFile dataFile : manifest.dataFiles()) {
-                if (loader.hasOversizedIndexEntries(dataFile)) {
-                    unindexedTableNames.add(dataFile.table());
-                }
+            if (!isResumed) {
+                checkIsEmpty(existing);
+                schema.reserveIds();
+                progress.createTable(database, existing);
             }
-            schema.restoreTables(unindexedTableNames);
-            try (RowProgress progress = new RowProgress("Restoring", manifest.countRows())) {
-                ParallelLoader.loadAll(
-                        target.parseUrl(),
-                        connectionCount,
-                        manifest.dataFiles().iterator(),
-                        (connection, dataFile) -> progress.advance(loader.loadFile(connection, dataFile)));
+            if (!isResumed || catalog.tables().stream().anyMatch(table -> existing.findRelation(table.id()) == null)) {
+                schema.restoreTables(findUnindexedTables(manifest, loader, workers));
             }
-            List<String> warnings = new ArrayList<>(loader.reloadAmbiguousTables(database, manifest.dataFiles()));
+            created = database.fetchCatalog();
+            unloadedFiles = progress.listUnloadedFiles(database, created);
+        }
+        if (isResumed) {
+            System.out.printf(
+                    Locale.ROOT,
+                    "Continuing an interrupted restore: %d of %d files remain.%n",
+                    unloadedFiles.size(),
+                    manifest.dataFiles().size());
+        }
+        List<String> warnings =
+                new TableRestorer(manifest, loader, progress, workers).loadFiles(unloadedFiles, created, isResumed);
+        finishRestore(url, catalog, manifest, progress, warnings);
+        return 0;
+    }
+
+    private static void checkIsEmpty(Catalog existing) {
+        List<String> relationNames = Stream.concat(
+                        existing.getRelations().stream(), existing.listDeclarations(Declaration.class).stream())
+                .filter(object -> !(object instanceof Declaration.Database))
+                .map(CatalogObject::name)
+                .filter(name -> !RestoreProgress.isOwnName(name))
+                .toList();
+        checkArgument(relationNames.isEmpty(), "restore needs an empty cluster, but this one has %s", relationNames);
+    }
+
+    private static Set<String> findUnindexedTables(Manifest manifest, DataFileLoader loader, RetryingWorkers workers)
+            throws IOException, SQLException, InterruptedException {
+        Set<String> tableNames = ConcurrentHashMap.newKeySet();
+        workers.runAll(manifest.dataFiles(), (_, dataFile) -> {
+            if (loader.hasOversizedIndexEntries(dataFile)) {
+                tableNames.add(dataFile.table());
+            }
+        });
+        return tableNames;
+    }
+
+    /** Opens a new connection, because a node may have failed during the load. */
+    private static void finishRestore(
+            DatabaseUrl url, Catalog catalog, Manifest manifest, RestoreProgress progress, List<String> loadWarnings)
+            throws SQLException {
+        loadWarnings.forEach(RestoreCommand::printWarning);
+        try (Database database = Database.connect(url, 0)) {
+            SchemaRestorer schema = new SchemaRestorer(database, catalog);
             restoreSequences(database, catalog, manifest);
             schema.restoreDependents();
             if (manifest.readConsistency() != null) {
@@ -90,15 +136,18 @@ public final class RestoreCommand implements Callable<Integer> {
                 database.execute(
                         "ALTER SYSTEM SET read_consistency = '" + ReadFreshness.formatConsistency(isLatest) + "'");
             }
-            warnings.addAll(schema.listWarnings());
-            warnings.forEach(warning -> System.err.println("Warning: " + warning));
+            schema.listWarnings().forEach(RestoreCommand::printWarning);
+            progress.dropTable(database);
             long viewCount = schema.getRestoredCatalog().views().stream()
                     .filter(view -> view.bindingError() == null)
                     .count();
             System.out.println("Restored " + manifest.countRows() + " rows of "
                     + catalog.tables().size() + " tables and built " + viewCount + " views.");
-            return 0;
         }
+    }
+
+    private static void printWarning(String warning) {
+        System.err.println("Warning: " + warning);
     }
 
     private static void restoreSequences(Database database, Catalog catalog, Manifest manifest) throws SQLException {

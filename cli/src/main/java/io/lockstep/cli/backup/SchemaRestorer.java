@@ -47,6 +47,11 @@ final class SchemaRestorer {
         this.saved = saved;
     }
 
+    /** Makes the cluster assign later ids than those of the saved definitions. */
+    void reserveIds() throws SQLException {
+        publishCatalog(createBaseCatalog(List.of()).retainRelations(Set.of()).withUsers(List.of()));
+    }
+
     /** Creates the users, the sequences, and the tables without their checks, foreign keys and global indexes, and those in {@code unindexedTableNames} without local indexes. */
     void restoreTables(Set<String> unindexedTableNames) throws SQLException {
         publishCatalog(createBaseCatalog(saved.tables().stream()

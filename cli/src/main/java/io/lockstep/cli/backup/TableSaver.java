@@ -2,15 +2,12 @@ package io.lockstep.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Throwables;
 import io.lockstep.cli.backup.BackupJournal.Part;
 import io.lockstep.cli.backup.BackupJournal.Range;
 import io.lockstep.cli.backup.Manifest.DataFile;
 import io.lockstep.cli.backup.Manifest.StoredFile;
 import io.lockstep.cli.transfer.Database;
-import io.lockstep.cli.transfer.RetryingConnection;
 import io.lockstep.cli.transfer.RowProgress;
-import io.lockstep.client.DatabaseUrl;
 import io.lockstep.pgwire.copy.CopyTranscoder;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.catalog.Catalog;
@@ -25,13 +22,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Queue;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,23 +37,15 @@ final class TableSaver {
     private static final int MIN_TEXT_BYTES_PER_PART = 256 << 10;
 
     private final Path directory;
-    private final DatabaseUrl url;
-    private final int connectionCount;
+    private final RetryingWorkers workers;
     private final Catalog catalog;
     private final BackupJournal journal;
     private final RowProgress progress;
     private final AtomicInteger nextFileNumber = new AtomicInteger();
 
-    TableSaver(
-            Path directory,
-            DatabaseUrl url,
-            int connectionCount,
-            Catalog catalog,
-            BackupJournal journal,
-            RowProgress progress) {
+    TableSaver(Path directory, RetryingWorkers workers, Catalog catalog, BackupJournal journal, RowProgress progress) {
         this.directory = directory;
-        this.url = url;
-        this.connectionCount = connectionCount;
+        this.workers = workers;
         this.catalog = catalog;
         this.journal = journal;
         this.progress = progress;
@@ -93,34 +75,9 @@ final class TableSaver {
     }
 
     private void saveRanges(List<Range> ranges) throws IOException, SQLException, InterruptedException {
-        Queue<Range> pending = new ConcurrentLinkedQueue<>(
-                ranges.stream().filter(range -> journal.findPart(range) == null).toList());
-        List<Callable<Boolean>> workers = IntStream.range(0, Math.min(connectionCount, pending.size()))
-                .<Callable<Boolean>>mapToObj(index -> () -> saveUntilEmpty(pending, index))
-                .toList();
-        try (ExecutorService executor = Executors.newCachedThreadPool()) {
-            for (Future<Boolean> worker : executor.invokeAll(workers)) {
-                worker.get();
-            }
-        } catch (ExecutionException e) {
-            Throwables.throwIfInstanceOf(requireNonNull(e.getCause()), SQLException.class);
-            Throwables.throwIfInstanceOf(e.getCause(), IOException.class);
-            throw new IllegalStateException(e.getCause());
-        }
-    }
-
-    /** After a failure the other workers finish only their current parts. */
-    private boolean saveUntilEmpty(Queue<Range> pending, int hostIndex)
-            throws IOException, SQLException, InterruptedException {
-        try (RetryingConnection connection = new RetryingConnection(url, hostIndex)) {
-            for (Range next = pending.poll(); next != null; next = pending.poll()) {
-                Range range = next;
-                journal.addPart(connection.run(database -> savePart(database, range)));
-            }
-            return true;
-        } finally {
-            pending.clear();
-        }
+        workers.runAll(
+                ranges.stream().filter(range -> journal.findPart(range) == null).toList(),
+                (connection, range) -> journal.addPart(connection.run(database -> savePart(database, range))));
     }
 
     private Part savePart(Database database, Range range) throws IOException, SQLException {

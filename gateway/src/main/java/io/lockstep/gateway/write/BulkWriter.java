@@ -27,7 +27,7 @@ final class BulkWriter {
                 new BatchQueue(session, write, parameters, session.coordinator().hidesRowsOf(write.tableId()));
         this.batchBytes = session.lane().resources().tuning().bulkBatchBytes();
         this.needsSort = write.canRepeatShardKey();
-        // A restore fills an empty cluster, and starts over if it fails.
+        // A restore repeats a file that has failed.
         this.rowBuffer = write.isRestore()
                 ? null
                 : new BulkRowBuffer(

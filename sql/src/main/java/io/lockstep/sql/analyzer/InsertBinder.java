@@ -138,8 +138,11 @@ final class InsertBinder {
                         ResultColumn.of(column.name(), analysis.getCatalog().attachEnumValues(column.type())))
                 .toList();
         List<Expression> row = expandRow(columns, createParameters(Lists.transform(fields, ResultColumn::type), 0));
-        Command.Write write = createWrite(row, null, List.of(), null, columns.size());
-        if (copy.options().format() == CopyOptions.Format.PACKED) {
+        boolean isRestore = copy.options().format() == CopyOptions.Format.PACKED;
+        // A restore repeats a file that it may have loaded in part.
+        OnConflict onConflict = isRestore ? new OnConflict(OnConflict.PRIMARY_KEY, List.of(), Expressions.TRUE) : null;
+        Command.Write write = createWrite(row, onConflict, List.of(), null, columns.size());
+        if (isRestore) {
             write = new Command.Write(
                     ((WritePlan.Insert) write.plan()).asRestore(), null, write.computedParameters(), null);
         }

@@ -21,6 +21,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -96,7 +98,7 @@ class BackupIT {
                     "SET lockstep.atomicity = 'per_key'",
                     "INSERT INTO items SELECT n, repeat(md5(n::text), 10) FROM generate_series(1, 10000) n");
             String expected = LatestRows.queryRow(cluster, SUMMARIZE_ITEMS);
-            killBackupBeforeShard(cluster, 4);
+            killCommandBefore("backup", cluster, /* forwardsLastMessage= */ true, message -> message.contains(" SHARDS 4 TO "));
             byte[] firstFile = Files.readAllBytes(directory.resolve("rows-000000.gz"));
             Files.write(directory.resolve("rows-000001.gz"), new byte[] {1});
             cluster.execute(
@@ -114,30 +116,60 @@ class BackupIT {
             assertThat(directory.toFile().list()).hasSize(8 + 3);
             cluster.startStoppedNodes();
             cluster.execute("DROP TABLE items");
-            run("restore", cluster).requireSuccess();
+            // The rows of the third file are stored, but it is not recorded.
+            AtomicInteger recordedFileCount = new AtomicInteger();
+            killCommandBefore("restore", cluster, /* forwardsLastMessage= */ false,
+                    message -> message.contains(" rows-0") && recordedFileCount.incrementAndGet() == 3);
+
+            assertThat(resumeRestoreWhileANodeFails(cluster)).contains("6 of 8 files remain", "Restored 10000 rows");
+
             assertThat(LatestRows.queryRow(cluster, SUMMARIZE_ITEMS)).isEqualTo(expected);
+            assertThat(LatestRows.queryRow(
+                            cluster, "SELECT string_agg(tablename, ',') FROM pg_tables WHERE schemaname = 'public'"))
+                    .isEqualTo("items");
         }
     }
 
-    private void killBackupBeforeShard(TestCluster cluster, int shardId) throws Exception {
-        CompletableFuture<Process> backup = new CompletableFuture<>();
+    /** Node 2 fails when it has received the rows of the second file. */
+    private String resumeRestoreWhileANodeFails(TestCluster cluster) throws IOException {
+        AtomicInteger finishedCopyCount = new AtomicInteger();
+        try (StatementProxy proxy = new StatementProxy(cluster.getSqlPort(2), message -> {
+            if (message.contains(" rows-0") && finishedCopyCount.incrementAndGet() == 2) {
+                cluster.sendSignal(2, "KILL");
+                throw new SQLException("the node has failed");
+            }
+        })) {
+            String url = routeFirstHost(cluster.getUrl(2, 1), cluster.getSqlPort(2), proxy);
+            String output = Commands.runLockstep("restore", "--url", url, "--jobs", "1", directory.toString())
+                    .requireSuccess();
+            assertThat(finishedCopyCount).hasValue(2);
+            return output;
+        }
+    }
+
+    private void killCommandBefore(String commandName, TestCluster cluster, boolean forwardsLastMessage, Predicate<String> isLastMessage)
+            throws Exception {
+        CompletableFuture<Process> process = new CompletableFuture<>();
         try (StatementProxy proxy = new StatementProxy(cluster.getSqlPort(0), message -> {
-            if (message.contains(" SHARDS " + shardId + " TO ")) {
-                backup.join().destroyForcibly().onExit().join();
+            if (isLastMessage.test(message)) {
+                process.join().destroyForcibly().onExit().join();
+                if (!forwardsLastMessage) {
+                    throw new SQLException("the client has failed");
+                }
             }
         })) {
             ProcessBuilder command = new ProcessBuilder(
                     Commands.PROJECT_ROOT.resolve("bin/lockstep").toString(),
-                    "backup",
+                    commandName,
                     "--jobs",
                     "1",
                     directory.toString());
             command.environment().put("LOCKSTEP_SKIP_BUILD", "1");
             command.environment().put("LOCKSTEP_URL", routeFirstHost(cluster.getUrl(0), cluster.getSqlPort(0), proxy));
-            backup.complete(command.redirectErrorStream(true)
+            process.complete(command.redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                     .start());
-            assertThat(backup.join().waitFor()).isNotZero();
+            assertThat(process.join().waitFor()).isNotZero();
         }
     }
 

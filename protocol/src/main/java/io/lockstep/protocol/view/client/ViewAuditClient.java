@@ -52,7 +52,7 @@ public final class ViewAuditClient {
     private static final long OVERLOAD_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
     /** Reading this many rows takes about as long as one {@link ViewMessage.VerifyStorage}. */
-    private static final int ROWS_PER_STORAGE_SLICE = 1024;
+    private static final int ROWS_PER_STORAGE_SLICE = 2048;
 
     private final RpcEndpoint rpc;
     private final EventLoop loop;
