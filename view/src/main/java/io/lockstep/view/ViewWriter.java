@@ -138,7 +138,9 @@ final class ViewWriter {
                             replica.partition(),
                             appliedCut,
                             replica.checkpointCut(),
-                            0,
+                            tables == null || appliedCut != ReplicaProgress.NO_CUT
+                                    ? 0
+                                    : tables.getSpine().getEntryCount(),
                             0,
                             replica.failure(),
                             replica.readCost(),

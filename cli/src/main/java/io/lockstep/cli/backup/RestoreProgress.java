@@ -1,6 +1,5 @@
 package io.lockstep.cli.backup;
 
-import io.lockstep.sql.catalog.Table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import com.google.common.hash.Hashing;
 import io.lockstep.cli.backup.Manifest.DataFile;
 import io.lockstep.cli.transfer.Database;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Table;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;

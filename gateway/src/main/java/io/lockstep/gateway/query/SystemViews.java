@@ -106,6 +106,11 @@ public final class SystemViews {
                             "view_name text, generation int8, state text, rows_done int8, rows_total int8, failure text, read_error text, read_cost int8",
                             SystemViews::listBuilds))
             .put(
+                    "lockstep.build_progress",
+                    defineRemote(
+                            "view_name text, generation int8, role text, partition_id int4, node_id int4, rows_done int8, rows_total int8, is_done bool",
+                            SystemViews::listBuildProgress))
+            .put(
                     "lockstep.audits",
                     defineRemote(
                             "view_name text, cut int8, row_count int8, mismatch_count int8, finished_at timestamptz, detail text, is_current bool",
@@ -311,6 +316,29 @@ public final class SystemViews {
                                     .mapToLong(replica -> replica.progress().readCost())
                                     .sum());
                 });
+    }
+
+    private static Stream<Object[]> listBuildProgress(ClusterMetadata metadata, ClusterStatus status) {
+        return status.replicas().stream().flatMap(replica -> {
+            ReplicaProgress progress = replica.progress();
+            Dataflow dataflow = metadata.dataflows().get(progress.dataflowId());
+            if (dataflow == null
+                    || dataflow.state() != Dataflow.State.BUILDING
+                    || dataflow.definition().isChangeFeed()) {
+                return Stream.empty();
+            }
+            boolean isDone = progress.appliedCut() != ReplicaProgress.NO_CUT;
+            boolean isProjector = progress.role() == Role.PROJECTOR;
+            return Stream.<Object[]>of(createRow(
+                    getRelationName(metadata, dataflow),
+                    dataflow.id(),
+                    progress.role(),
+                    progress.partition(),
+                    replica.nodeId(),
+                    isProjector || !isDone ? progress.rowsDone() : null,
+                    isProjector ? progress.rowsTotal() : null,
+                    isDone));
+        });
     }
 
     private static @Nullable String describeReadError(Dataflow dataflow, List<ClusterStatus.Replica> replicas) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param role {@link Role#PROJECTOR} or {@link Role#VIEW}
  * @param appliedCut the last cut that is completely processed, or {@link #NO_CUT} during the initial scan or a copy
  * @param checkpointCut the cut from which the replica resumes after a crash, or {@link #NO_CUT}
- * @param rowsDone table rows that a projector's initial scan has consumed
+ * @param rowsDone table rows that a projector's initial scan has consumed, or the rows that a view replica has stored before its first cut
  * @param rowsTotal an estimate of the final {@code rowsDone}
  * @param failure why the replica cannot continue without a sibling's state. Once all live replicas of a partition
  *     report one, the controller rebuilds the dataflow under a new id. See {@link ReplicaFailures}.

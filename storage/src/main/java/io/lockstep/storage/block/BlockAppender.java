@@ -18,6 +18,9 @@ public final class BlockAppender {
     /** The buffer stays in the processor's cache, and each system call is short. */
     private static final int MAX_UNWRITTEN_BYTES = 96 << 10;
 
+    /** Bounds the time for which a slice compresses. */
+    private static final int MAX_COUNTED_COMPRESSION_RATIO = 4;
+
     private final Disk disk;
     private final String directory;
     private final Compressor compressor;
@@ -40,7 +43,7 @@ public final class BlockAppender {
         this.fileNumbers = fileNumbers;
     }
 
-    /** Adds a block, which reaches the device with the next {@link #sync}, and returns how many bytes {@code contents} supplied. Ids must ascend. */
+    /** Adds a block, which reaches the device with the next {@link #sync}, and returns what it counts toward a slice. Ids must ascend. */
     public int append(long id, BlockContents contents) throws IOException {
         checkArgument(id > lastId, "block id %s does not follow %s", id, lastId);
         if (getFileBytes() >= maxFileBytes || id - firstId >= Integer.MAX_VALUE) {
@@ -62,6 +65,7 @@ public final class BlockAppender {
                 && compressor.tryCompress(unwritten, start)) {
             uncompressedLength = length;
         }
+        int storedLength = unwritten.size() - start;
         BlockFile.finishRecord(unwritten, id, start);
         index.writeVarLong(id - firstId);
         index.writeVarInt(getFileBytes());
@@ -69,7 +73,7 @@ public final class BlockAppender {
         if (unwritten.size() >= MAX_UNWRITTEN_BYTES) {
             writeBuffer(file);
         }
-        return length;
+        return Math.max(storedLength, length / MAX_COUNTED_COMPRESSION_RATIO);
     }
 
     /** Writes the buffered blocks to the device, so that they cannot accumulate and delay another file's fsync. */

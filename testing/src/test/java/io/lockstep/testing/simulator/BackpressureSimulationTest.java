@@ -83,6 +83,51 @@ class BackpressureSimulationTest {
         assertThat(outcomes.size()).isGreaterThan(2800);
     }
 
+    @Test
+    void bulkLoadWaitsThroughALongStall() {
+        simulation
+                .network()
+                .setInterceptor((_, _, message) -> message instanceof StreamMessage.Frames ? null : message);
+        simulation.runFor(Duration.ofSeconds(2));
+        SqlClient loader = new SqlClient(cluster, 0);
+        loader.execute(
+                List.of(new SqlClient.Statement("SET lockstep.atomicity = 'per_key'")),
+                SqlClient.NO_TIMEOUT,
+                _ -> loader.execute(
+                        List.of(new SqlClient.Statement(
+                                "INSERT INTO events SELECT -n FROM generate_series(1, 300000) n")),
+                        SqlClient.NO_TIMEOUT,
+                        response -> outcomes.add(response.isSuccess() ? "loaded" : response.sqlState())));
+
+        simulation.runFor(Duration.ofSeconds(15));
+        assertThat(outcomes.elementSet()).containsOnly("committed");
+
+        isWriting = false;
+        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
+        simulation.runUntil(() -> outcomes.contains("loaded"), Duration.ofMinutes(2));
+    }
+
+    @Test
+    void showsWhichReplicasABuildWaitsFor() {
+        isWriting = false;
+        cluster.executeSql(0, "INSERT INTO unviewed SELECT n FROM generate_series(1, 50) n");
+        simulation
+                .network()
+                .setInterceptor((_, _, message) -> message instanceof StreamMessage.Frames ? null : message);
+        new SqlClient(cluster, 0)
+                .execute(
+                        List.of(new SqlClient.Statement("CREATE MATERIALIZED VIEW built AS TABLE unviewed")),
+                        SqlClient.NO_TIMEOUT,
+                        _ -> {});
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(cluster.executeSql(
+                        0,
+                        "SELECT concat_ws(' ', view_name, role, count(*), sum(rows_done), bool_and(is_done)::text)"
+                                + " FROM lockstep.build_progress GROUP BY view_name, role ORDER BY role"))
+                .containsExactly("built projector 1 50 true", "built view 3 0 false");
+    }
+
     private long queryLong(String sql) {
         return Long.parseLong(
                 cluster.executeAndWait(0, sql).results().getFirst().getFirst());

@@ -98,7 +98,8 @@ class BackupIT {
                     "SET lockstep.atomicity = 'per_key'",
                     "INSERT INTO items SELECT n, repeat(md5(n::text), 10) FROM generate_series(1, 10000) n");
             String expected = LatestRows.queryRow(cluster, SUMMARIZE_ITEMS);
-            killCommandBefore("backup", cluster, /* forwardsLastMessage= */ true, message -> message.contains(" SHARDS 4 TO "));
+            killCommandBefore(
+                    "backup", cluster, /* forwardsLastMessage= */ true, message -> message.contains(" SHARDS 4 TO "));
             byte[] firstFile = Files.readAllBytes(directory.resolve("rows-000000.gz"));
             Files.write(directory.resolve("rows-000001.gz"), new byte[] {1});
             cluster.execute(
@@ -118,7 +119,10 @@ class BackupIT {
             cluster.execute("DROP TABLE items");
             // The rows of the third file are stored, but it is not recorded.
             AtomicInteger recordedFileCount = new AtomicInteger();
-            killCommandBefore("restore", cluster, /* forwardsLastMessage= */ false,
+            killCommandBefore(
+                    "restore",
+                    cluster,
+                    /* forwardsLastMessage= */ false,
                     message -> message.contains(" rows-0") && recordedFileCount.incrementAndGet() == 3);
 
             assertThat(resumeRestoreWhileANodeFails(cluster)).contains("6 of 8 files remain", "Restored 10000 rows");
@@ -147,7 +151,8 @@ class BackupIT {
         }
     }
 
-    private void killCommandBefore(String commandName, TestCluster cluster, boolean forwardsLastMessage, Predicate<String> isLastMessage)
+    private void killCommandBefore(
+            String commandName, TestCluster cluster, boolean forwardsLastMessage, Predicate<String> isLastMessage)
             throws Exception {
         CompletableFuture<Process> process = new CompletableFuture<>();
         try (StatementProxy proxy = new StatementProxy(cluster.getSqlPort(0), message -> {

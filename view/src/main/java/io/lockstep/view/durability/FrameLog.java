@@ -120,7 +120,7 @@ public final class FrameLog {
      */
     private static void encodeRecord(List<Frame> frames, ByteWriter record) {
         boolean isPlain = FrameReservation.isWide(frames.getLast())
- || frames.stream().allMatch(frame -> frame.part() == 0 && frame.isLast());
+                || frames.stream().allMatch(frame -> frame.part() == 0 && frame.isLast());
         record.setSize(HEADER_BYTES);
         if (isPlain) {
             frames.forEach(frame -> CODEC.write(record, frame));

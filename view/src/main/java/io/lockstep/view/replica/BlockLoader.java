@@ -21,7 +21,10 @@ final class BlockLoader {
     private final ReplicaStore store;
     private final IndexTables tables;
     private final ReplicaTasks tasks;
-    private BlockSweep preloadSweep = new BlockSweep(0);
+    /** Visits the tables after the spine, and then all. */
+    private BlockSweep preloadSweep = BlockSweep.startAfterSpine();
+
+    private boolean isPreloadingLookups = true;
     private boolean isLoading;
     private boolean isPreloading;
 
@@ -76,9 +79,22 @@ final class BlockLoader {
         }
     }
 
-    /** Loads the next slice of all blocks, so that reads after a restart do not have to load each one. */
+    boolean isPreloadingLookups() {
+        return isPreloadingLookups;
+    }
+
+    /**
+     * Loads the next slice of all blocks, so that reads after a restart do not have to load each one. A page needs one chunk
+     * but twenty buckets, so the lookups of all replicas precede the spines, which may not fit.
+     */
     void preloadSlice() {
-        if (!isPreloading && !preloadSweep.isFinished(tables)) {
+        if (isPreloadingLookups && !isPreloading && preloadSweep.isFinished(tables)) {
+            isPreloadingLookups = false;
+            preloadSweep = new BlockSweep(0);
+        }
+        if (!isPreloading
+                && !preloadSweep.isFinished(tables)
+                && (isPreloadingLookups || !context.memory().isPreloadingLookups())) {
             long position = preloadSweep.getPosition();
             List<DiskBlock> blocks =
                     preloadSweep.collect(tables, PRELOAD_SLICE_BLOCKS, BlockTable::findEvicted, this::getLength);

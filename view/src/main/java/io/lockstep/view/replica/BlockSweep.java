@@ -21,6 +21,11 @@ final class BlockSweep {
         blockId = (int) position;
     }
 
+    /** The spine is the first table. */
+    static BlockSweep startAfterSpine() {
+        return new BlockSweep(1L << Integer.SIZE);
+    }
+
     long getPosition() {
         return ((long) tableIndex << Integer.SIZE) + blockId;
     }

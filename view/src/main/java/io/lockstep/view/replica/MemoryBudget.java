@@ -45,6 +45,7 @@ public final class MemoryBudget {
     private int exhaustedRoundCount;
 
     private int replicaCount = 1;
+    private boolean isPreloadingLookups;
 
     public MemoryBudget(ViewMemory sizes) {
         maxUnevictableBytes = Math.max(MIN_UNEVICTABLE_LIMIT_BYTES, sizes.maxUnevictableBytes());
@@ -80,6 +81,11 @@ public final class MemoryBudget {
         return !exceeds(PRELOAD_THRESHOLD);
     }
 
+    /** Returns whether some replica had yet to load its lookups at the last {@link #onTick}. */
+    boolean isPreloadingLookups() {
+        return isPreloadingLookups;
+    }
+
     /** Returns whether eviction is failing to keep the memory at its threshold. */
     boolean isNearlyExhausted() {
         return exceeds((1 + EVICTION_THRESHOLD) / 2);
@@ -97,6 +103,7 @@ public final class MemoryBudget {
 
     /** Subtracts the metadata beyond its own budget from the cache's limit, and fails a replica if too much cannot be evicted. */
     public void onTick(List<ReplicaWriter> writers) {
+        isPreloadingLookups = writers.stream().anyMatch(ReplicaWriter::isPreloadingLookups);
         long indexBytes = sum(writers, BlockTable::getIndexBytes);
         long totalBytes =
                 writers.stream().mapToLong(MemoryBudget::getUnevictableBytes).sum();

@@ -175,6 +175,10 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
                 && nextPosition.cut() <= origin.startCut().number();
     }
 
+    boolean isPreloadingLookups() {
+        return loader.isPreloadingLookups();
+    }
+
     boolean isWriting() {
         return checkpointer.isWriting();
     }

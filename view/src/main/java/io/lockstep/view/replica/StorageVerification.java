@@ -58,8 +58,9 @@ final class StorageVerification {
             case CHANGED_BLOCKS -> verifyChangedBlocks(tableIndex, Integer.MAX_VALUE - (int) position);
             case DIRECTORY -> responder.accept(verifyDirectory((int) position));
             case CACHED_VALUES -> verifyCachedValues(tableIndex, (int) position);
-            // A scan reads every chunk of the spine, which is the first table, but only the referenced buckets.
-            case EVICTED_BLOCKS -> verifyEvictedBlocks(new BlockSweep(Math.max(position, encodePosition(1, 0))));
+            // A scan reads every chunk of the spine, but only the referenced buckets.
+            case EVICTED_BLOCKS ->
+                verifyEvictedBlocks(position == 0 ? BlockSweep.startAfterSpine() : new BlockSweep(position));
         }
     }
 

@@ -21,8 +21,11 @@ public final class BacklogMonitor {
     /** Longer than an overloaded dataflow needs for one cut. */
     private static final long MIN_STALL_MILLIS = 750;
 
-    /** A dataflow that makes no progress for this long has failed rather than fallen behind. */
-    private static final long MAX_REPORTED_STALL_MILLIS = 5000;
+    /**
+     * A dataflow that makes no progress for this long has failed rather than fallen behind. A view whose memory is full of
+     * unwritten blocks waits for a checkpoint of gigabytes, and a bulk load must not run ahead meanwhile.
+     */
+    private static final long MAX_REPORTED_STALL_MILLIS = 30_000;
 
     /** The backlog is sent with every cut, so further failures get a short message. */
     private static final int MAX_DESCRIBED_FAILURE_COUNT = 16;
