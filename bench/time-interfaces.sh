@@ -79,7 +79,7 @@ fi
 measure page-filtered run_script 8 prepared "${page/ORDER/AND quantity > 1 ORDER}"
 measure page-computed run_script 8 prepared "${page/\*/order_id, quantity * price_cents}"
 measure page-read-only-block run_script 8 prepared "BEGIN READ ONLY;\n$page\nCOMMIT;"
-PGOPTIONS='-c lockstep.read_consistency=latest' measure page-latest run_script 8 prepared "$page"
+PGOPTIONS='-c lockstep.read_consistency=session' measure page-session run_script 8 prepared "$page"
 measure page-offset-2000 run_script 8 prepared \
   'SELECT * FROM seller_dashboard WHERE seller_id = 1 ORDER BY order_id DESC LIMIT 20 OFFSET 2000;'
 measure page-keyset run_script 8 prepared \

@@ -75,6 +75,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Editing view blocks in place, and encoded heads](design/view-in-place.md)
 - [Forwarded reads](design/forwarded-reads.md)
 - [The stable cut](design/stable-cut.md)
+- [Fresh reads by default](design/fresh-reads.md)
 - [Fully replicated against partitioned views](design/view-partitions.md)
 - [Memory bounds of view replicas and audits](design/view-memory-bounds.md)
 - [Auditing views against their tables](design/audit.md): its distribution and pacing are **superseded** by [stored exchanges](design/audit-jobs.md)

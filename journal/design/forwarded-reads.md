@@ -55,7 +55,32 @@ forwarded token reads from 25.5 to 19.9 ms on average, with stalls and uneven la
 A replica that is 100 ms behind now declines forwarded reads, unless all are. Before, one that was 2 s behind gave the other nodes' sessions a visibility
 p99 of 1.9 s (`StableCutSimulationTest`).
 
+## The packet rate, and one batch in flight
+
+A second run on 24 machines found the cause of the 25 ms, which neither the [token](stable-cut.md) nor the CPU explained. Those machines pass every packet through one user-space thread,
+which saturates at 30,000 to 35,000 packets a second each way. Unpipelined connections got 185,000 reads/s while the loops were a third busy, and the cluster sent 530,000 frames/s, against about 190,000 without
+forwarding. Each of six loops had links of its own, to replicas that differed by loop, so every read took a request frame and a response frame. The same queue delayed replication and cuts.
+
+So the node, not the loop, must batch. All loops now use the same replica of a partition, and share one batch in flight per peer (`CallBatcher`). Calls that arrive meanwhile are sent by the
+loop that receives the response. Unlike the spacing above, this needs no timer to wake, adds nothing to a lone read, and makes larger batches when the network is congested.
+
+| One gateway in the simulator, round trip 2.3 ms | Request frames per read, before; after | Mean / p99 in ms, before; after |
+| --- | --- | --- |
+| 900 reads/s | 1.01; 1.02 | 2.5 / 4; 2.7 / 5 |
+| 40 connections | 0.98; 0.48 | 2.7 / 4; 3.6 / 6 |
+| 120 connections, 21,000 to 24,000 reads/s | 0.95; 0.17 | 2.9 / 4; 3.6 / 6 |
+| The same with stalls | 1.00; 0.19 | 3.3 / 10; 4.1 / 12 |
+
+A gateway then sends at most about 3,700 request frames a second to eight partitions. The simulator charges nothing for a packet, so it shows only the price: a third of a round trip.
+
+Unpipelined clients themselves need one packet each way per read. 900,000 reads/s are 37,500 for each of 24 machines, which is above that limit before any forwarding or write. On such machines that rate needs
+[gateways beside the applications](sidecar-gateways.md), which use the same batches.
+
 ## Not built
+
+Forwarded writes share a frame only within one loop iteration. At 900,000 reads/s a node would send 120 writes a second to each of 23 peers, or 0.3 per round trip, so a batch in flight would rarely find a second one.
+
+A profile after this change shows no part of the added CPU time above 4%, apart from the kernel (16%) and the codec (14% in all). On a busy machine a forwarded read still added 15 us, in one run.
 
 One message for a whole batch, with packed requests and no call object per read, could save about 3 of the 11 us. The aim of 5 us also needs batches of
 about 30 reads.

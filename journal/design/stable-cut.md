@@ -19,7 +19,7 @@ time and every sixth for 45%. *Uneven lag* delays each node's views by a constan
 
 So the suspicion is right, and the JDBC driver's shared token suffers most: it follows the fastest replica of the cluster, and its local reads do not
 hedge. But the token adds only 1.5 ms to a forwarded read at the real cluster's spread, and 10 ms at three times that, because a hedged request finds a
-faster replica. Simulated work takes no time, so hedging is free here. The rest of the 25 ms is probably queueing on slow machines; no run has confirmed that.
+faster replica. Simulated work takes no time, so hedging is free here. The rest of the 25 ms was [the machines' packet rate](forwarded-reads.md#the-packet-rate-and-one-batch-in-flight).
 
 ## Options
 
@@ -71,6 +71,22 @@ alternated three times. The first run of the old commit timed out, and the first
 
 The last row did not clearly improve. That token also holds the writes of all its connections, several thousand a second, so nearly every read waits
 for one of them to become visible. No choice of cut helps there: a busy application needs a token per user.
+
+## An index that lags
+
+Once each index ran on projector nodes of its own, their lags differed: 850 ms against 55 on 24 machines at full load. Pages then took 7.8 s at the median. The cause was inferred, and
+`LaggingIndexSimulationTest` reproduces it. The lagging replica no longer counted for the common cut, so a read of a current index raised the token, and the connection's next read of the lagging one
+waited for its whole lag.
+
+| Option | Verdict |
+| --- | --- |
+| Tolerate seconds of lag on the whole node | One fan-out would delay every other page, for all sessions |
+| Wait once for a whole pipeline | At a depth of 128 and 850 ms, that is 150 reads/s per connection |
+| A mask of dataflow ids modulo 64 | An unrelated index would hold a session back by chance |
+| **Each read names the indexes that its session has recently read** | Only those sessions follow the lag. A remote replica can apply it too, since a projector's lag is common to all partitions |
+
+Replicas keep a cut for one second, so a longer lag needed a longer retention. The first version kept it only in ticks with such a read, and failed at 1.5 s: while the sessions waited, none
+read, and the cuts expired again. A hot key costs more to read at an old cut, because the read passes all its newer rows. That was not measured.
 
 ## Read-only transactions
 

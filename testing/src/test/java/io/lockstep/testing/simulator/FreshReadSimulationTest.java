@@ -166,11 +166,18 @@ class FreshReadSimulationTest extends ScriptedSimulationBase {
 
     @Test
     void pipelinedReadAfterALockSeesTheWritesOfItsFormerHolder() {
-        ScriptedSession reader = startCounters(ReadFreshness.INITIAL_LATEST);
+        // Only frames between nodes can be delayed.
+        startCluster(
+                4,
+                DEFAULT_SETTINGS.withFreshness(ReadFreshness.INITIAL_LATEST),
+                id -> id == GATEWAY_ID
+                        ? List.of(Role.GATEWAY, Role.PROJECTOR)
+                        : List.of(Role.CONTROLLER, Role.SHARD, Role.VIEW, Role.GATEWAY));
+        ScriptedSession reader = createCounters();
         ScriptedSession writer = openSession(0);
         writer.execute("ALTER SYSTEM SET staleness_bound_ms = 300", "BEGIN", "SELECT pg_advisory_xact_lock(1)");
         runForSeconds(1);
-        NoisyMachines.delayViews(simulation, _ -> Duration.ofMillis(600).toNanos());
+        NoisyMachines.delayViews(simulation, _ -> Duration.ofSeconds(2).toNanos());
         reader.sendQuery(READ + "; SELECT pg_advisory_xact_lock(1); " + READ);
         runForSeconds(1);
         writer.execute(WRITE, "COMMIT");
@@ -213,6 +220,10 @@ class FreshReadSimulationTest extends ScriptedSimulationBase {
                 4,
                 DEFAULT_SETTINGS.withFreshness(freshness),
                 id -> id == GATEWAY_ID ? List.of(Role.GATEWAY) : List.of(Role.values()));
+        return createCounters();
+    }
+
+    private ScriptedSession createCounters() {
         ScriptedSession session = openSession(GATEWAY_ID);
         session.execute(
                 "CREATE TABLE counters (id bigint PRIMARY KEY, version bigint)",

@@ -1,0 +1,65 @@
+# Fresh reads by default
+
+## Problem
+
+A pool is not a session. A default SQLAlchemy pool missed its own last commit in 818 of 1,000 reads, which is the symptom that users come here to cure.
+`read_consistency = 'latest'` cured it, but each read asked every shard for its position: five times a page's CPU time, and an error while any shard was down.
+
+## Design
+
+The wait moves from the many reads to the few writes.
+
+1. A commit is acknowledged 1.1 D after its gateway has received a cut that covers it. That includes a write that changes no row, since it may have seen a commit that is in no cut.
+2. A gateway asks the controller for its latest cut, which a quorum confirms. A read may use a response whose request was *sent* at most D before the read began.
+
+If a write was acknowledged before a read began, its cut had committed more than D earlier, and so before that request. With D = 0 this needs no clock.
+No node keeps a list of holders, so a failed gateway delays nobody. Of the valid responses a read takes the oldest, which the views have most likely applied.
+Consecutive page reads that had already arrived share one start time, so a pipeline waits once.
+
+### Changing D and the mode
+
+| Change | Rule | Why it suffices |
+| --- | --- | --- |
+| A higher D | The controller uses it once it is committed | A writer reads D after it has its covering cut, and metadata precedes cuts. So it knows the D of every response with an earlier cut |
+| A lower D | The controller uses it at once, and publishes it after 1.1 times the old one. A new leader counts from its start | Writers wait for the old D until its responses have expired |
+| To `session` | The same, with a D of 0. Commits wait while D is positive | |
+| To `latest` | The controller waits until no node without the setting has a [serving lease](serving-lease.md), makes one cut from all shards, and only then answers. Reads ask all shards meanwhile | A gateway skips the wait only if it has a lease *after* the commit. So that cut covers every commit that did not wait |
+
+The first plan was to log the mode in every shard and to return it with each commit. The lease needs no change of the write path. It costs a `session` cluster one case:
+a gateway that loses its lease during a commit waits for a cut, and reports `08007` if none comes.
+
+## Options
+
+Three nodes had six cores of an idle 32-core AMD EPYC, with 20,000 customers. The modes took turns on one cluster, in random order, in three runs. `bench run` measured 5 s after 3 s
+of warm-up, and `pgbench` ran the same mix for 4 s in a closed loop.
+
+| | `session` | No clock: D = 0 | D = 12 ms |
+| --- | --- | --- | --- |
+| Saturated reads/s, in thousands | 279; 285; 300 | 166; 156; 180 | 314; 267; 325 |
+| Order history at 112,000 reads/s, p50 / p99 in ms | 0.5 / 3.2; 0.6 / 3.7; 0.5 / 3.3 | 1.9 / 11; 2.1 / 11; 1.5 / 5.6 | 0.5 / 3.2; 0.5 / 5.2; 0.5 / 3.4 |
+| A write at that rate | 3.5 / 7.9; 3.7 / 9.7; 3.4 / 10 | 7.3 / 17; 7.5 / 17; 6.7 / 11 | 20 / 26; 20 / 34; 20 / 29 |
+| A pool of 10, thousand operations/s | 26; 27; 27 | 9.7; 10; 12 | 8.2; 8.0; 8.1 |
+| A pool of 50 | 64; 53; 60 | 34; 31; 36 | 36; 33; 36 |
+| One connection that updates random keys, ms each | 1.4; 1.4; 1.4 | 1.6; 1.4; 1.3 | |
+
+Without a clock the capacity falls to 58%, and the page limit of 10 ms fails in two runs. With the bound, reads cost nothing measurable, but a script that writes in a loop
+would be ten times slower. At D = 0 it loses nothing, because its next write used to wait for the same cut.
+
+## Decision
+
+Both forms are one mechanism, and the controller chooses D (`StalenessBoundPolicy`). It is 0 until reads dominate. We first used a fixed 12 ms from there on, and expected small pools
+to gain from it. They lost: one operation in 14 is a write, and its 15 ms occupy a connection. So D now grows with the rate of writes, which is what makes views lag.
+`staleness_bound_ms` fixes it, and 0 gives the form without a clock.
+
+A write is refused before its commit while the gateway has lost the controller. Otherwise each would commit and then fail with `08007`.
+
+## What it does not promise
+
+Only acknowledged writes are covered. A table read may see a commit that a later view read on another connection misses, while its writer still waits.
+`TransferSimulationTest` had required that of `latest`, and still does on `session` clusters. Scans of tables still ask every shard: constraint checks need
+unacknowledged commits too, and the round is about 15% of a scan's CPU time.
+
+## Checks
+
+`FreshReadSimulationTest` reads right after each acknowledgement. Ten bugs are planted against it. The random scenario missed three at first, which
+need a switch of the mode, a delayed feed and a read within milliseconds of each other, or a lock; they now have scripted cases.
