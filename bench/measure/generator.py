@@ -6,14 +6,17 @@ import shlex
 import subprocess
 import threading
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import asdict
 
 from announcements import Announcement, Announcer, follow_announcements
-from hosts import Context, sleep_until
+from hosts import Context, Host, sleep_until
 from sampler import INTERVAL_SECONDS, Counters, measure_round_trip_millis, start_sampler
 from schedule import Step
 
 READY_TIMEOUT_SECONDS = 600
+GATEWAY_TIMEOUT_SECONDS = 60
 MAX_LOAD_CONNECTIONS = 96
 MAX_LOAD_PROCESSES = 8
 
@@ -24,12 +27,13 @@ class Generator:
         self.generator_index = generator_index
         self.processes: list[subprocess.Popen[bytes]] = []
         self.lockstep_pid: int | None = None
+        self.url = context.format_url()
 
     def read_counters(self) -> tuple[int | None, Counters]:
         return self.lockstep_pid, {}
 
     def start_command(self, step_index: int, command: list[str]) -> subprocess.Popen[bytes]:
-        environment = {**os.environ, "LOCKSTEP_URL": self.context.format_url()}
+        environment = {**os.environ, "LOCKSTEP_URL": self.url}
         with (self.context.output_directory / f"step-{step_index}.log").open("a") as log:
             process = subprocess.Popen(command, stdout=log, stderr=log, stdin=subprocess.DEVNULL, env=environment)
         self.processes.append(process)
@@ -47,7 +51,35 @@ class Generator:
         self.context.record_event("sql", step_index=step_index, start_time=start_time, exit_code=exit_code)
         return exit_code
 
+    @contextmanager
+    def run_gateway(self, step_index: int, options: str) -> Iterator[None]:
+        """Sends the commands that start meanwhile through a gateway on this machine, on the two ports after the generator's."""
+        host = Host("127.0.0.1", self.context.generators[self.generator_index].port)
+        sql_host = Host(host.name, host.port + 1)
+        process = self.start_command(
+            step_index,
+            [str(self.context.launcher), "gateway", f"--seeds={self.context.format_seeds()}"]
+            + [f"--sql-port={sql_host.port}", f"--http-port={host.http_port}", *shlex.split(options)],
+        )
+        try:
+            deadline = time.monotonic() + GATEWAY_TIMEOUT_SECONDS
+            while process.poll() is None and time.monotonic() < deadline and not host.is_ready():
+                time.sleep(0.2)
+            # With a single host, the benchmark would discover the servers and connect to them.
+            self.url = self.context.format_url([sql_host, sql_host])
+            yield
+        finally:
+            self.url = self.context.format_url()
+            process.terminate()
+            process.wait()
+
     def send_traffic(self, step: Step, announcement: Announcement) -> int:
+        if step.gateway_options is None:
+            return self.run_benchmark(step, announcement)
+        with self.run_gateway(announcement.step_index, step.gateway_options):
+            return self.run_benchmark(step, announcement)
+
+    def run_benchmark(self, step: Step, announcement: Announcement) -> int:
         schedule = self.context.schedule
         report_path = self.context.output_directory / f"step-{announcement.step_index}.json"
         exit_code = self.run_lockstep(

@@ -13,6 +13,7 @@ from schedule import Schedule
 
 DEFAULT_PORT = 5433
 HTTP_TIMEOUT_SECONDS = 2
+SEED_COUNT = 3
 
 # The hosts of a run reach each other directly, whatever proxy the environment names.
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -74,9 +75,14 @@ class Context:
     launcher: Path
     output_directory: Path
 
-    def format_url(self) -> str:
+    def format_seeds(self) -> str:
+        return ",".join(
+            f"{node_id}={host.name}:{host.peer_port}" for node_id, host in enumerate(self.servers[:SEED_COUNT])
+        )
+
+    def format_url(self, hosts: list[Host] | None = None) -> str:
         password = urllib.parse.quote(os.environ["LOCKSTEP_PASSWORD"], safe="")
-        return f"postgresql://lockstep:{password}@{','.join(map(str, self.servers))}/lockstep?sslmode=disable"
+        return f"postgresql://lockstep:{password}@{','.join(map(str, hosts or self.servers))}/lockstep?sslmode=disable"
 
     def record_event(self, kind: str, **fields: object) -> None:
         with (self.output_directory / "events.jsonl").open("a") as events:

@@ -37,6 +37,7 @@ class Step:
     seconds: int = 60
     window: int = 10
     client_options: str | None = None
+    gateway_options: str | None = None
     noise: bool = False
     sql: str | None = None
     faults: list[Fault] = field(default_factory=list)

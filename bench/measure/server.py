@@ -14,7 +14,6 @@ from hosts import Context, sleep_until
 from sampler import Counters, measure_fsync_millis, start_sampler
 from schedule import PROJECTOR_NODE, Fault, Step
 
-SEED_COUNT = 3
 ZONE_COUNT = 3
 READY_POLL_SECONDS = 0.25
 
@@ -43,7 +42,6 @@ class Node:
 
     def start_process(self) -> None:
         servers = self.context.servers
-        seeds = (f"{node_id}={host.name}:{host.peer_port}" for node_id, host in enumerate(servers[:SEED_COUNT]))
         command = [
             str(self.context.launcher),
             "node",
@@ -55,7 +53,7 @@ class Node:
             f"--sql-port={self.host.port}",
             f"--peer-port={self.host.peer_port}",
             f"--http-port={self.host.http_port}",
-            f"--seeds={','.join(seeds)}",
+            f"--seeds={self.context.format_seeds()}",
             f"--initial-nodes={len(servers)}",
             "--allow-plaintext-clients",
             *shlex.split(self.context.schedule.node_options),
