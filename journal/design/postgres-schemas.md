@@ -17,14 +17,19 @@ the projector or the page read. The options below were compared by reasoning; no
 | Case folding | A new cluster folds Unicode. An upgraded one, and a restore of its backup, keep ASCII. | Changing it in place would change stored view keys and the meaning of checks. | Two behaviours remain. |
 | Grants | A new user has no privilege. Existing users keep theirs. | With an implicit `READ`, a grant on one table would restrict nothing. | Scripts need `GRANT READ`. |
 
-## Not built: rows before the primary key
+## Rows before the primary key
 
-`pg_dump` creates a table without a key, copies its rows, and adds the key last. Flyway's `baseline` does the same with one row. The key decides the shard, so the rows
-must move. The intended design:
+`pg_dump` creates a table without a key, copies its rows, and adds the key last. The key decides the shard, so the rows must move.
 
-1. A table without a primary key gets a hidden, unique `bigint` key, which `*`, `COPY` and the catalogs omit. It can have no views and no foreign keys.
-2. All rows of one statement share a few shard key values, so that a `COPY` is a transaction within the limits of [atomic commit](atomic-commit.md).
-3. `ADD PRIMARY KEY` on such a table locks it, allocates a new `storageId` as `TRUNCATE` does, and copies the rows with a bulk write, which finds duplicates.
-   It commits through [provisional DDL](provisional-ddl.md), so that an error or a crash keeps the old storage.
+A table without a key gets a random `uuid` as its key, in a column that is marked as dropped. `*`, `COPY`, backups and the catalogs already omit such columns, so
+shards, projectors and scans needed no change, and such a table can have views and indexes. The first design had a `bigint` with a few shard key values per
+statement. That needs a sequence, and atomic commit has since made many values per transaction ordinary.
 
-This writes every row twice. Reading the dump ahead to learn the keys would avoid that, but only in a command of our own, not through `psql`.
+| Way to add the key | Writes per row, with the load | Why not, or why |
+| --- | --- | --- |
+| Create a new table, and give it the old name | 2 | Views, grants, sequences and comments name the old id. |
+| Lend the old or the new storage id to a helper table | 2 | The shards match a transaction's uncommitted writes to tables by storage id, so `BEGIN; INSERT; ADD PRIMARY KEY` would need a new case in them. Not built. |
+| **Copy the rows to a helper table, truncate, and copy them back** | 3 | Only ordinary statements of one transaction (`PrimaryKeyChange`), so rollback, crashes and large loads behave as they are tested elsewhere. |
+
+A provisional rename serves as the lock. The first draft would have checked for an empty table before the change, like a constraint. That check is repeated after the change on
+the new storage only, so it would have lost a row written in between.

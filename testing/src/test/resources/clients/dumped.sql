@@ -22,6 +22,8 @@ CREATE TABLE sales.orders (
   PRIMARY KEY (customer_id, id),
   UNIQUE (customer_id, reference)
 );
+CREATE TABLE sales.visits (path text);
+INSERT INTO sales.visits VALUES ('/'), ('/');
 CREATE SEQUENCE sales.invoice_numbers INCREMENT 10 CACHE 20;
 CREATE SEQUENCE unused_numbers START 7;
 CREATE MATERIALIZED VIEW totals AS

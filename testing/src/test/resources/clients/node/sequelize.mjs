@@ -26,7 +26,9 @@ const Item = sequelize.define(
   },
   options,
 );
-Shop.hasMany(Item, { foreignKey: "shopId", onDelete: "CASCADE", onUpdate: "NO ACTION" });
+Shop.hasMany(Item, { foreignKey: "shopId", onDelete: "CASCADE" });
+const Review = sequelize.define("Review", { code: { type: DataTypes.STRING, unique: true } }, options);
+Shop.hasMany(Review);
 await sequelize.sync({ force: true });
 
 // A second run finds the tables, and adds the label.
@@ -66,7 +68,10 @@ print(Object.entries(columns).sort());
 print((await queries.showIndex(Shop.getTableName())).map(({ name, unique, fields }) => [name, unique, fields]));
 print((await queries.getForeignKeyReferencesForTable(Item.getTableName())).map((key) => key.referencedTableName));
 
+await Review.bulkCreate(["x", "y"].map((code) => ({ code, ShopId: shop.id })));
+print(await Review.create({ code: "x" }).catch((error) => [error.name, error.fields]));
 await shop.destroy();
+print(await Review.findAll({ order: ["code"] }));
 print(await Item.count());
 await sequelize.drop();
 await sequelize.dropSchema("store");

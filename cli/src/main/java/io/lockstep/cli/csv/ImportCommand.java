@@ -166,7 +166,8 @@ public final class ImportCommand implements Callable<Integer> {
                     tableName);
             Table table = catalog.findTable(name);
             checkArgument(table != null, "table \"%s\" does not exist", tableName);
-            checkArgument(table.hasPrimaryKey(), "table \"%s\" needs a primary key before its first row", tableName);
+            checkArgument(
+                    table.hasDeclaredKey(), "table \"%s\" needs a primary key, by which an import resumes", tableName);
             return table.withColumns(table.columns().stream()
                     .map(column -> column.withType(catalog.attachEnumValues(column.type())))
                     .toList());

@@ -146,7 +146,7 @@ public final class SchemaChanges {
                         : error);
     }
 
-    /** A rollback must discard the rows of a table that loses its primary key again, since a later key expects none. */
+    /** Rows are stored by their key, so a table that gains one starts empty, and a rollback returns to its old storage. */
     private static CatalogChange addStorageForNewKeys(Catalog catalog, CatalogChange change) {
         List<CatalogChange> changes = new ArrayList<>(List.of(change));
         for (Table table : catalog.apply(change).listChangedTables(catalog)) {

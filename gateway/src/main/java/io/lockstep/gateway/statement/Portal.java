@@ -35,6 +35,7 @@ public final class Portal {
     private boolean isUndescribed;
     private int descriptionCount;
     private boolean hasAwaitedSchema;
+    private boolean isInternal;
     private @Nullable ResultCursor cursor;
 
     public Portal(PreparedStatement statement, Object[] parameters, FormatCodes formats) {
@@ -42,6 +43,13 @@ public final class Portal {
         this.parameters = PackedParameters.of(parameters);
         this.formats = formats;
         prepareParameters();
+    }
+
+    /** Returns a portal for a write or DDL that is a step of another statement, and so has no reply. */
+    static Portal createInternal(PreparedStatement statement) {
+        Portal portal = new Portal(statement, new Object[0], FormatCodes.TEXT);
+        portal.isInternal = true;
+        return portal;
     }
 
     /** Creates a portal for {@link #bind}. */
@@ -161,6 +169,10 @@ public final class Portal {
 
     boolean hasStarted() {
         return hasStarted;
+    }
+
+    boolean isInternal() {
+        return isInternal;
     }
 
     boolean isHoldable() {

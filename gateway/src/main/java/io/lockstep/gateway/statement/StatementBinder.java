@@ -4,10 +4,12 @@ import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.schema.SchemaChanges;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Transaction;
+import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.plan.Command;
 import java.util.HashMap;
@@ -24,6 +26,7 @@ final class StatementBinder {
 
     private final Session session;
     private final Transaction transaction;
+    private final StatementRegistry registry;
     private final LazyTransaction lazyTransaction;
     private final DeferredReplies replies;
     private final Dispatcher dispatcher;
@@ -31,10 +34,11 @@ final class StatementBinder {
     /** Present once the current statement has failed. */
     private @Nullable StatementRetries retries;
 
-    StatementBinder(Session session, LazyTransaction lazyTransaction, DeferredReplies replies, Dispatcher dispatcher) {
+    StatementBinder(Session session, StatementRegistry registry, DeferredReplies replies, Dispatcher dispatcher) {
         this.session = session;
         this.transaction = session.transaction();
-        this.lazyTransaction = lazyTransaction;
+        this.registry = registry;
+        this.lazyTransaction = registry.transaction();
         this.replies = replies;
         this.dispatcher = dispatcher;
     }
@@ -77,6 +81,15 @@ final class StatementBinder {
             return replies.writeAfter(session.coordinator().commit(), false)
                     .thenCompose(_ -> bindToCatalog(portal, rowLimit));
         }
+        if (statement.command() instanceof Command.Ddl ddl && !portal.isInternal()) {
+            Table rekeyed = PrimaryKeyChange.findTable(session, statement.catalog(), ddl.change());
+            if (rekeyed != null) {
+                return new PrimaryKeyChange(session, registry, rekeyed, this::executeStep)
+                        .execute(portal.statement())
+                        .thenRun(() -> BackendMessages.writeCommandComplete(
+                                session.output(), statement.bound().tag()));
+            }
+        }
         // The stored rows of a view lack uncommitted writes.
         if (session.coordinator().hasScriptWrites()
                 && statement.readsViewOf(session.coordinator().rows().getUsedTableIds())) {
@@ -98,6 +111,12 @@ final class StatementBinder {
                 : replies.flushWrites()
                         .thenCompose(_ -> changes.publishProvisionally())
                         .thenCompose(_ -> bindToCatalog(portal, rowLimit));
+    }
+
+    private LoopFuture<Void> executeStep(PreparedStatement step) {
+        resetRetries();
+        return bindToCatalog(Portal.createInternal(step), ResultCursor.ALL_ROWS)
+                .thenCompose(_ -> session.coordinator().rows().flush());
     }
 
     private LoopFuture<Void> runWithRetry(CompiledStatement statement, Portal portal, long rowLimit) {

@@ -60,7 +60,7 @@ public final class StatementExecutor {
         this.registry = registry;
         this.pageReads = new PageReadExecutor(session, registry);
         this.replies = new DeferredReplies(session);
-        this.binder = new StatementBinder(session, lazyTransaction, replies, this::dispatchCommand);
+        this.binder = new StatementBinder(session, registry, replies, this::dispatchCommand);
     }
 
     /**
@@ -252,6 +252,8 @@ public final class StatementExecutor {
                 yield SchemaPublisher.awaitEarlierChanges(session)
                         .thenCompose(_ -> binder.bindToCatalog(portal, rowLimit));
             }
+            case Command.Ddl ddl
+            when portal.isInternal() -> AdminCommands.changeSchema(session, statement.catalog(), ddl);
             case Command.Ddl ddl ->
                 completeWithTag(
                         tag,
@@ -323,6 +325,9 @@ public final class StatementExecutor {
     }
 
     private LoopFuture<Void> finishWrite(Portal portal, String tag, WriteOutcome outcome, long rowLimit) {
+        if (portal.isInternal()) {
+            return LoopFuture.DONE;
+        }
         if (rowLimit == ResultCursor.ALL_ROWS) {
             replies.add(portal, tag, outcome);
             return LoopFuture.DONE;

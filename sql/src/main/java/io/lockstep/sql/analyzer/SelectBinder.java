@@ -262,7 +262,7 @@ final class SelectBinder {
                 .orElseThrow();
         Table table = FromBinder.findBaseTable(analysis, scope, select.from(), field.qualifier());
         if (table == null
-                || !table.hasPrimaryKey()
+                || !table.hasDeclaredKey()
                 || !scope.expandStar(field.qualifier()).stream()
                         .filter(sibling ->
                                 table.primaryKey().contains(sibling.column().attributeNumber() - 1))

@@ -1,6 +1,7 @@
 package io.lockstep.sql.analyzer;
 
 import com.google.common.collect.Lists;
+import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -55,7 +56,7 @@ final class TableBinder {
     Command.Ddl bind(List<TableAction> actions) {
         orderActions(actions).forEach(this::applyAction);
         deferredConstraints.forEach(Runnable::run);
-
+        draft.addHiddenKeyIfNew();
         return draft.toCommand(cascadedDrops.stream().distinct().toList(), notices);
     }
 
@@ -134,7 +135,7 @@ final class TableBinder {
                     SqlException.unsupported("adding a column with a volatile default to a table with rows")
                             .withHint("Add the column, then set its default and update the rows.")
                             .error());
-        } else if (defaultValue != null && draft.mayHaveRows()) {
+        } else if (defaultValue != null && draft.keepsStoredRows()) {
             Object missingValue =
                     ExpressionCompiler.compile(defaultValue).evaluate(new Object[0], analysis.getSession());
             draft.updateColumn(draft.columns.size() - 1, added -> added.withMissingValue(missingValue));
@@ -177,13 +178,14 @@ final class TableBinder {
     private void widenType(int ordinal, SqlType type) {
         SqlType current = draft.columns.get(ordinal).type();
         boolean isWiderInteger = current.isInteger() && type.isInteger() && type.length() >= current.length();
-        boolean isLongerText =
-                Stream.of(current, type).allMatch(text -> text.is(TypeKind.TEXT) || text.is(TypeKind.VARCHAR));
+        boolean isText = Stream.of(current, type).allMatch(text -> text.is(TypeKind.TEXT) || text.is(TypeKind.VARCHAR));
         boolean isWiderNumeric = current.is(TypeKind.NUMERIC)
                 && type.is(TypeKind.NUMERIC)
                 && (type.typmod() < 0 || type.scale() == current.scale());
         boolean isLooserModifier = type.typmod() < 0 || (current.typmod() >= 0 && type.typmod() >= current.typmod());
-        if (!type.equals(current) && !((isWiderInteger || isLongerText || isWiderNumeric) && isLooserModifier)) {
+        if (isText && !isLooserModifier) {
+            requireLength(ordinal, type);
+        } else if (!type.equals(current) && !((isWiderInteger || isText || isWiderNumeric) && isLooserModifier)) {
             throw SqlException.unsupported("changing a column's type from " + current + " to " + type)
                     .withHint("Add a new column, fill it with UPDATE, and drop the old one.");
         }
@@ -204,6 +206,17 @@ final class TableBinder {
             Table table = draft.toTable();
             draft.checks.replaceAll(check -> rebinder.widenCheck(table, check));
         }
+    }
+
+    /** Unlike in PostgreSQL, a value that is too long only by trailing spaces fails too, since no row is rewritten. */
+    private void requireLength(int ordinal, SqlType type) {
+        Expression value =
+                new Expression.Column(ordinal, draft.columns.get(ordinal).type());
+        Expression isTooLong =
+                analysis.getFactory().createOperator("<>", new Expression.Cast(value, type, true), value);
+        draft.addRowCheck(
+                rows -> new Plan.Filter(rows, isTooLong),
+                new SqlError(SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type));
     }
 
     /** As in PostgreSQL, the column's length or scale applies when the default is used. */

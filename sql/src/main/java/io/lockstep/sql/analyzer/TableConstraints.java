@@ -61,11 +61,12 @@ final class TableConstraints {
     }
 
     void addPrimaryKey(TableAction.AddPrimaryKey add) {
-        if (!draft.primaryKey.isEmpty()) {
+        if (draft.toTable().hasDeclaredKey()) {
             throw new SqlException(
                     SqlState.INVALID_TABLE_DEFINITION,
                     "multiple primary keys for table \"" + draft.name + "\" are not allowed");
         }
+        draft.removeHiddenKey();
         draft.primaryKeyName = chooseName(add.name(), List.of(), "pkey");
         draft.primaryKey = RelationResolver.getColumns(draft.toTable(), add.columns());
         KeyTypes.requireCanonical(new Plan.TableScan(draft.toTable(), draft.primaryKey).types(), "a primary key");
@@ -128,13 +129,13 @@ final class TableConstraints {
 
     void addForeignKey(TableAction.AddForeignKey add) {
         Table child = draft.toTable();
-        boolean isNewSelfReference = !draft.mayHaveRows() && namesDraft(add.parent());
+        boolean isNewSelfReference = !draft.keepsStoredRows() && namesDraft(add.parent());
         Table parent = isNewSelfReference ? child : analysis.getRelations().getTable(add.parent());
         List<Integer> childColumns = RelationResolver.getColumns(child, add.columns());
         List<Integer> parentColumns = add.parentColumns().isEmpty()
                 ? parent.primaryKey()
                 : RelationResolver.getColumns(parent, add.parentColumns());
-        if (!parent.hasPrimaryKey()
+        if (!parent.hasDeclaredKey()
                 || childColumns.size() != parentColumns.size()
                 || !ImmutableSet.copyOf(parentColumns).equals(ImmutableSet.copyOf(parent.primaryKey()))) {
             throw new SqlException(
@@ -180,7 +181,7 @@ final class TableConstraints {
     /** Returns whether the constraint existed. */
     boolean dropConstraint(String localName) {
         String name = toStoredName(localName);
-        if (!draft.primaryKey.isEmpty() && name.equals(draft.primaryKeyName)) {
+        if (draft.toTable().hasDeclaredKey() && name.equals(draft.primaryKeyName)) {
             throw SqlException.unsupported("dropping a primary key")
                     .withHint("Rows are sharded and stored by it. Copy them to a new table instead.");
         }

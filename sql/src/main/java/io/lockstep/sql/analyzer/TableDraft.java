@@ -4,6 +4,7 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.CatalogUndo;
 import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Index;
@@ -95,14 +96,30 @@ final class TableDraft {
         columns.set(ordinal, update.apply(columns.get(ordinal)));
     }
 
-    /** A table cannot have rows before it has a primary key. */
-    boolean mayHaveRows() {
-        return original.hasPrimaryKey();
+    /** A table that gains a primary key gets its rows inserted again, which checks them. */
+    boolean keepsStoredRows() {
+        return original.hasPrimaryKey() && !CatalogUndo.gainsPrimaryKey(original, toTable());
+    }
+
+    void addHiddenKeyIfNew() {
+        if (primaryKey.isEmpty() && original.id() == CatalogObject.UNASSIGNED_ID) {
+            primaryKey = List.of(columns.size());
+            columns.add(TableColumn.of("", SqlType.UUID, false).markDropped());
+        }
+    }
+
+    /** The column stays as a dropped one only if later columns depend on its ordinal. */
+    void removeHiddenKey() {
+        if (primaryKey.equals(List.of(columns.size() - 1))) {
+            columns.removeLast();
+        }
+        primaryKey = List.of();
+        rowChecks.clear();
     }
 
     /** Makes the statement fail with {@code error} if {@code violationFinder}'s query over the existing rows has a row. */
     void addRowCheck(UnaryOperator<Plan> violationFinder, SqlError error) {
-        if (mayHaveRows()) {
+        if (keepsStoredRows()) {
             Plan scan = Plans.scanTable(original);
             List<Expression> row = new ArrayList<>(Plans.getColumnReferences(scan));
             columns.stream()

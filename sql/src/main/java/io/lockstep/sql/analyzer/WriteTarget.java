@@ -117,6 +117,9 @@ final class WriteTarget {
 
     static Expression getDefault(Analysis analysis, Table table, int ordinal) {
         TableColumn column = table.columns().get(ordinal);
+        if (column.isDropped() && ordinal == table.getShardKeyColumn()) {
+            return analysis.getFactory().createCall("gen_random_uuid", List.of());
+        }
         Sequence sequence = analysis.getCatalog().findOwnedSequence(table.id(), ordinal);
         if (sequence != null && column.identity() != TableColumn.Identity.NONE) {
             return coerceToColumn(

@@ -101,7 +101,7 @@ public final class CatalogUndo {
     }
 
     public static boolean gainsPrimaryKey(Table original, Table changed) {
-        return !original.hasPrimaryKey() && changed.hasPrimaryKey();
+        return !original.hasDeclaredKey() && changed.hasDeclaredKey();
     }
 
     /** Returns the change that removes from {@code current} only the constraints that {@code after} added. */

@@ -108,7 +108,7 @@ record Relations(
             return List.of();
         }
         List<Index> result = new ArrayList<>();
-        if (table.hasPrimaryKey()) {
+        if (table.hasDeclaredKey()) {
             result.add(new Index(
                     table.getPrimaryKeyIndexId(),
                     table.primaryKeyName(),

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param storageId names the table's rows in shards and change streams; TRUNCATE replaces it
  * @param revision counts the changes of this definition
- * @param primaryKey column ordinals, the shard key first; empty until a key is added, and until then no row exists
+ * @param primaryKey column ordinals, the shard key first; empty only in a table without rows that an earlier release has created
  * @param localIndexes those that the shards store: all unique indexes, even {@linkplain #isGlobal global} ones, and others that start with the shard key
  * @param isFollowed whether it mirrors a table of a PostgreSQL server, so that only {@code lockstep follow} may change it
  */
@@ -53,6 +53,11 @@ public record Table(
         return !primaryKey.isEmpty();
     }
 
+    /** A table without a declared key is stored under a random one, in a column that counts as dropped. */
+    public boolean hasDeclaredKey() {
+        return hasPrimaryKey() && !columns.get(getShardKeyColumn()).isDropped();
+    }
+
     public int getPrimaryKeyIndexId() {
         return id + 1;
     }
@@ -64,7 +69,7 @@ public record Table(
     /** Returns the names that a new constraint of this table cannot have. */
     public List<String> listConstraintNames() {
         return Streams.concat(
-                        hasPrimaryKey() ? Stream.of(primaryKeyName) : Stream.empty(),
+                        hasDeclaredKey() ? Stream.of(primaryKeyName) : Stream.empty(),
                         checks.stream().map(CheckConstraint::name),
                         foreignKeys.stream().map(ForeignKey::name),
                         localIndexes.stream().map(Index::name))

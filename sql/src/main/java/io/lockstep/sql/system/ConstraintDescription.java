@@ -55,7 +55,7 @@ record ConstraintDescription(
     static List<ConstraintDescription> listAll(Catalog catalog) {
         List<ConstraintDescription> all = new ArrayList<>();
         for (Table table : catalog.tables()) {
-            if (table.hasPrimaryKey()) {
+            if (table.hasDeclaredKey()) {
                 all.add(new ConstraintDescription(
                         FIRST_OID + all.size(),
                         table,

@@ -216,7 +216,7 @@ final class RelationDescriber {
                 .set(
                         "indisprimary",
                         table != null
-                                && table.hasPrimaryKey()
+                                && table.hasDeclaredKey()
                                 && table.primaryKeyName().equals(index.name()))
                 .set("indkey", toAttributeNumbers(keyColumns))
                 .setLazily(

@@ -71,7 +71,7 @@ final class AnalyzerTest {
             CREATE TABLE n (id int PRIMARY KEY DEFERRABLE) | DEFERRABLE
             CREATE TABLE n (id int PRIMARY KEY REFERENCES p ON DELETE SET NULL (id)) | column list
             CREATE TABLE n (id int PRIMARY KEY, email text UNIQUE DEFERRABLE) | DEFERRABLE
-            ALTER TABLE p ALTER name TYPE varchar(8) | type
+            ALTER TABLE p ALTER name TYPE char(8) | type
             """)
     void namesUnsupportedConstruct(String sql, String construct) {
         assertThatThrownBy(() -> schema.bind(sql))

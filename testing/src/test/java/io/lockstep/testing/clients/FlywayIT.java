@@ -56,6 +56,10 @@ final class FlywayIT {
                 flyway.get().clean();
                 assertThat(ResultText.formatRows(statement.executeQuery("TABLE pg_class")))
                         .isEmpty();
+                // This inserts a history row before it adds the primary key.
+                assertThat(flyway.get().baseline().successfullyBaselined).isTrue();
+                assertThat(flyway.get().info().current().getVersion().getVersion())
+                        .isEqualTo("1");
             }
         }
     }

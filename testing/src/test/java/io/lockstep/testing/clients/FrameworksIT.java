@@ -8,6 +8,7 @@ import io.lockstep.testing.process.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -40,18 +41,22 @@ final class FrameworksIT {
     @ParameterizedTest
     @ValueSource(strings = {"sqlalchemy_models.py", "django_inspect.py"})
     void pythonClientReadsTheSameAsFromPostgres(String script) {
-        assertSameOutput("/usr/bin/python3", SCRIPTS.resolve(script), "");
+        assertSameOutput("/usr/bin/python3", SCRIPTS.resolve(script));
+    }
+
+    @Test
+    void djangoMigratesAndUsesItsContribAppsAsInPostgres() {
+        assertSameOutput("/usr/bin/python3", SCRIPTS.resolve("django_contrib.py"));
     }
 
     @Test
     void sequelizeReadsTheSameAsFromPostgres() {
-        assertSameOutput("node", nodeDirectory.resolve("sequelize.mjs"), "");
+        assertSameOutput("node", nodeDirectory.resolve("sequelize.mjs"));
     }
 
-    /** Knex writes its lock row and its history rows in the transaction of the migrations. */
     @Test
     void knexReadsTheSameAsFromPostgres() {
-        assertSameOutput("node", nodeDirectory.resolve("knex.mjs"), "?options=-c%20lockstep.atomicity%3Dper_key");
+        assertSameOutput("node", nodeDirectory.resolve("knex.mjs"));
     }
 
     @Test
@@ -66,11 +71,33 @@ final class FrameworksIT {
         assertThat(runPsql(copyUrl, "--command=TABLE large_totals")).isEqualTo("1|12.50\n");
     }
 
-    private static void assertSameOutput(String interpreter, Path script, String lockstepOptions) {
+    /** A dump copies the rows before it adds the primary keys. */
+    @Test
+    void dumpOfPostgresLoadsAsTheSameDatabase(@TempDir Path directory) throws IOException, SQLException {
+        Path dump = Files.writeString(
+                directory.resolve("dump.sql"),
+                Commands.run(TestPostgres.findProgram("pg_dump"), postgres.getUrl())
+                        .requireSuccess());
+        String copyUrl = postgres.getUrl().replaceFirst("/postgres$", "/round_trip");
+        runPsql(postgres.getUrl(), "--command=CREATE DATABASE round_trip");
+        try (TestCluster empty = TestCluster.start("--shards", "4")) {
+            empty.execute(
+                    "CREATE USER postgres SUPERUSER PASSWORD 'example-password'",
+                    "CREATE USER analyst PASSWORD 'example-password'");
+
+            runPsql(empty.getUrl(0), "--file=" + dump);
+
+            assertThat(runPsql(empty.getUrl(0), "--command=TABLE large_totals")).isEqualTo("1|12.50\n");
+            runPsql(copyUrl, "--file=" + Files.writeString(dump, dumpDatabase(empty.getUrl(0))));
+        }
+        assertThat(listSortedLines(dumpDatabase(copyUrl))).isEqualTo(listSortedLines(dumpDatabase(postgres.getUrl())));
+    }
+
+    private static void assertSameOutput(String interpreter, Path script) {
         String expected =
                 Commands.run(interpreter, script.toString(), postgres.getUrl()).requireSuccess();
 
-        assertThat(Commands.run(interpreter, script.toString(), cluster.getUrl(2) + lockstepOptions)
+        assertThat(Commands.run(interpreter, script.toString(), cluster.getUrl(2))
                         .requireSuccess())
                 .isNotBlank()
                 .isEqualTo(expected);

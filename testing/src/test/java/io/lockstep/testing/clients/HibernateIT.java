@@ -28,7 +28,7 @@ final class HibernateIT extends ClientTestBase {
         @Version
         int version;
 
-        @Column(nullable = false, length = 40)
+        @Column(nullable = false, length = 40, unique = true)
         String name;
 
         BigDecimal royalties = BigDecimal.ZERO;
@@ -76,6 +76,22 @@ final class HibernateIT extends ClientTestBase {
             assertThat(page.getFirst().publishedAt).isEqualTo(new Book().publishedAt);
             assertThat(page.getFirst().author.royalties).isEqualByComparingTo("10");
             assertThat(page.getFirst().author.version).isEqualTo(1);
+
+            Author namesake = new Author();
+            namesake.name = "Ada";
+            assertThatThrownBy(() -> factory.inTransaction(session -> session.persist(namesake)))
+                    .hasMessageContaining("duplicate key");
+            assertThatThrownBy(() ->
+                            factory.inTransaction(session -> session.remove(session.find(Author.class, author.id))))
+                    .hasMessageContaining("violates foreign key");
+            factory.inTransaction(session -> {
+                session.createSelectionQuery("from Book", Book.class)
+                        .getResultList()
+                        .forEach(session::remove);
+                session.remove(session.find(Author.class, author.id));
+            });
+            assertThat(factory.<Author>fromTransaction(session -> session.find(Author.class, author.id)))
+                    .isNull();
         }
         createFactory("drop").close();
         assertThatThrownBy(() -> createFactory("validate")).hasMessageContaining("missing table");
@@ -85,9 +101,7 @@ final class HibernateIT extends ClientTestBase {
         return new Configuration()
                 .addAnnotatedClass(Author.class)
                 .addAnnotatedClass(Book.class)
-                .setProperty(
-                        "jakarta.persistence.jdbc.url",
-                        cluster.getJdbcUrl(0) + "&options=-c%20lockstep.read_consistency=latest")
+                .setProperty("jakarta.persistence.jdbc.url", cluster.getJdbcUrl(0))
                 .setProperty("hibernate.hbm2ddl.auto", schemaAction)
                 .setProperty("hibernate.hbm2ddl.halt_on_error", "true")
                 .buildSessionFactory();

@@ -49,6 +49,8 @@ final class SqlCompatibilityIT {
         "volatile-calls, extended",
         "clause-semantics, simple",
         "schema-changes, extended",
+        "late-keys, simple",
+        "client-statements, simple",
         "enums, simple",
         "enums, extended",
         "schemas, simple",

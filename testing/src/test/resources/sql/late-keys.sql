@@ -1,0 +1,62 @@
+-- A table without a primary key.
+CREATE TABLE events (kind text, amount int DEFAULT 1);
+INSERT INTO events VALUES ('a', 1), ('a', 1), ('b', 2), (NULL, NULL) RETURNING *;
+INSERT INTO events DEFAULT VALUES;
+INSERT INTO events SELECT 'c', g FROM generate_series(1, 500) g ON CONFLICT DO NOTHING;
+CREATE INDEX ON events (kind);
+CREATE INDEX ON events (lower(kind));
+UPDATE events SET amount = amount + 1 WHERE kind = 'a' RETURNING *;
+DELETE FROM events WHERE lower(kind) = 'c' AND amount > 3;
+UPDATE events SET amount = v.n FROM (VALUES ('b', 20)) v (k, n) WHERE kind = k;
+SELECT * FROM events WHERE kind = 'b' FOR UPDATE;
+ALTER TABLE events ADD note text DEFAULT 'old';
+SELECT * FROM events ORDER BY 1, 2;
+SELECT count(*) FROM pg_constraint WHERE conrelid = 'events'::regclass;
+SELECT indexname FROM pg_indexes WHERE tablename = 'events' ORDER BY 1;
+SELECT column_name FROM information_schema.columns WHERE table_name = 'events' ORDER BY ordinal_position;
+SELECT kind, amount FROM events GROUP BY kind;
+ALTER TABLE events ADD CHECK (amount < 20);
+ALTER TABLE events DROP CONSTRAINT events_pkey;
+
+-- A key that the rows violate leaves the table as it was.
+ALTER TABLE events ADD PRIMARY KEY (id), ADD id serial, ALTER kind SET NOT NULL;
+DELETE FROM events WHERE kind IS NULL;
+ALTER TABLE events ADD PRIMARY KEY (kind, amount);
+INSERT INTO events VALUES ('a', 2);
+SELECT * FROM events ORDER BY 1, 2;
+BEGIN;
+ALTER TABLE events ADD id serial PRIMARY KEY;
+SELECT count(DISTINCT id), min(id), max(id) FROM events;
+ROLLBACK;
+SELECT * FROM events ORDER BY 1, 2;
+ALTER TABLE events DROP note, ADD id serial PRIMARY KEY;
+INSERT INTO events (kind) VALUES ('d') RETURNING *;
+SELECT kind, amount FROM events WHERE kind = 'a';
+SELECT tablename FROM pg_tables WHERE schemaname = 'public' AND (tablename LIKE 'lockstep%' OR tablename = 'events');
+
+-- The order of a dump, and the same in one transaction.
+CREATE TYPE late_size AS ENUM ('small', 'large');
+CREATE TABLE "Late parents" (id int GENERATED ALWAYS AS IDENTITY, size late_size, code char(3), "Parent" int);
+INSERT INTO "Late parents" (size, code) SELECT 'large', 'x' FROM generate_series(1, 20000);
+ALTER TABLE ONLY "Late parents" ADD CONSTRAINT late_key PRIMARY KEY (id), ADD FOREIGN KEY ("Parent") REFERENCES "Late parents";
+SELECT count(*), sum(id), min(size), min(code) FROM "Late parents";
+SELECT * FROM "Late parents" WHERE id = 77;
+BEGIN;
+CREATE TABLE late_children (parent_id int, number int);
+INSERT INTO late_children VALUES (1, 1), (1, 2), (2, 1);
+ALTER TABLE late_children ADD PRIMARY KEY (parent_id, number);
+ALTER TABLE late_children ADD FOREIGN KEY (parent_id) REFERENCES "Late parents";
+INSERT INTO late_children VALUES (3, 1);
+COMMIT;
+SELECT * FROM late_children ORDER BY 1, 2;
+INSERT INTO late_children VALUES (1, 2);
+CREATE TABLE late_empty (id int);
+BEGIN ISOLATION LEVEL SERIALIZABLE;
+ALTER TABLE late_empty ADD PRIMARY KEY (id);
+COMMIT;
+CREATE TABLE late_lone (id int);
+INSERT INTO late_lone VALUES (1);
+ALTER TABLE late_lone ADD PRIMARY KEY (id);
+ALTER TABLE late_lone ADD name text;
+SELECT attname, attnum FROM pg_attribute WHERE attrelid = 'late_lone'::regclass AND attnum > 0 ORDER BY 2;
+SELECT * FROM late_lone;
