@@ -100,6 +100,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [How a client chooses a replica](design/replica-choice.md)
 - [An overload of forwarded reads](design/forwarding-overload.md)
 - [Scheduling clients, and refusing the excess](design/overload.md)
+- [Following a live PostgreSQL](design/follow.md)
 - [Change feeds that outlive their subscriber](design/feed-retention.md)
 - [Accepting a PostgreSQL application's schema](design/postgres-schemas.md)
 - [Session and statement statistics that a page read does not pay for](design/activity-statistics.md)
