@@ -101,3 +101,5 @@ The local cluster of `bench/schedules/noisy.toml` has only run in small forms. I
 
 Redundant streams, parent keys, pacing, failover and atomic commit were each measured on at most twelve machines and 8 million orders. Which limits hold with all of them on 24 machines
 and 250 million orders, and which stage waits there? Only that size has the stolen time of 24 hosts, 23,000 write connections and projector state beyond the caches.
+
+Then, on the same kind of cluster with 50 million orders: what do the shared link and the longer rounds each gain, do the new placements carry the full load, and what latency does the network have with the reads alone?
