@@ -1,6 +1,7 @@
 package io.lockstep.gateway.query;
 
 import io.lockstep.gateway.schema.TableLocks;
+import io.lockstep.gateway.session.CutCoverage;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.TransactionIsolation;
 import io.lockstep.runtime.async.LoopFuture;
@@ -29,7 +30,7 @@ final class CatalogExport {
     private static LoopFuture<Catalog> fetchCommittedCatalog(Session session) {
         TransactionIsolation isolation = session.transaction().isolation();
         TableLocks tableLocks = session.schema().tableLocks();
-        return isolation.acquireSnapshot(true).thenCompose(snapshot -> {
+        return isolation.acquireSnapshot(CutCoverage.ALL_SHARDS).thenCompose(snapshot -> {
             isolation.releaseSnapshot(snapshot);
             // A backup, which holds its cut, must contain no change that a rollback or a failed validation reverts.
             boolean holdsCut = isolation.getHeldSnapshot() != null;

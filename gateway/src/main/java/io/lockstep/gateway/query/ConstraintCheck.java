@@ -2,6 +2,7 @@ package io.lockstep.gateway.query;
 
 import com.google.common.collect.Lists;
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.session.CutCoverage;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Snapshot;
 import io.lockstep.gateway.session.TransactionIsolation;
@@ -87,7 +88,9 @@ public final class ConstraintCheck {
             return new TableScanLease(
                     rows, session.lane().loop(), session.lane().resources().scanPermits());
         };
-        return ownRows.openSource(session, () -> isolation.acquireSnapshot(true).thenApply(execution))
+        return ownRows.openSource(
+                        session,
+                        () -> isolation.acquireSnapshot(CutCoverage.ALL_SHARDS).thenApply(execution))
                 .thenCompose(rows -> RowSources.collectRows(session, rows));
     }
 

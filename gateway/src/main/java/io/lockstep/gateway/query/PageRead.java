@@ -2,6 +2,7 @@ package io.lockstep.gateway.query;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.gateway.session.CutCoverage;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionToken;
 import io.lockstep.gateway.session.SessionWork;
@@ -121,7 +122,7 @@ public final class PageRead {
         PreparedRead read = prepareRead(session, index, formats);
         return session.transaction()
                 .isolation()
-                .acquireSnapshot(/* asksAllShards= */ false)
+                .acquireSnapshot(CutCoverage.READ_CONSISTENCY)
                 .thenCompose(snapshot -> {
                     if (snapshot.catalog().version() != catalogVersion) {
                         throw new SqlException(ShardResult.STALE_PLAN);

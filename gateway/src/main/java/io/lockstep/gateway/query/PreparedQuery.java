@@ -8,6 +8,7 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
+import io.lockstep.gateway.session.CutCoverage;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.session.Snapshot;
@@ -197,7 +198,7 @@ public final class PreparedQuery {
         // positions.
         if (!needsSnapshot && !transaction.isolation().holdsOneCut()) {
             return session.token()
-                    .awaitReadCut(scansAllShards)
+                    .awaitReadCut(chooseCoverage(session))
                     .thenCompose(_ -> session.token().confirmSchema(catalog.version()))
                     .thenApply(_ -> execute(context, null, LockedRows.NONE));
         }
@@ -214,8 +215,19 @@ public final class PreparedQuery {
                         session,
                         () -> coverKeyedShards(session, keys)
                                 .thenCompose(
-                                        _ -> session.transaction().isolation().acquireSnapshot(scansAllShards))
+                                        _ -> session.transaction().isolation().acquireSnapshot(chooseCoverage(session)))
                                 .thenApply(snapshot -> executeAtSnapshot(context, snapshot, lockedRows))));
+    }
+
+    private CutCoverage chooseCoverage(Session session) {
+        if (scansAllShards) {
+            return CutCoverage.ALL_SHARDS;
+        }
+        // The later statements of a transaction that holds this cut may read views.
+        return scannedTables.size() == storedScans.size()
+                        && !session.transaction().isolation().holdsOneCut()
+                ? CutCoverage.TOKEN
+                : CutCoverage.READ_CONSISTENCY;
     }
 
     /** Returns whether the query needs no cut. The leaders send all rows of a locked value, so it must have only one. */

@@ -10,6 +10,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.net.HostAndPort;
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.session.CutCoverage;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.protocol.cluster.ClusterMetadata;
@@ -164,7 +165,7 @@ public final class SystemViews {
         List<String> searchPath = session.getSearchPath();
         LoopFuture<Void> freshness = session.freshness().readsLatest()
                 ? session.token()
-                        .awaitReadCut(/* asksAllShards= */ false)
+                        .awaitReadCut(CutCoverage.READ_CONSISTENCY)
                         .thenCompose(_ -> session.token().awaitNode())
                 : session.token().awaitSchema();
         return freshness.thenCompose(_ -> session.schema().committedSchema().read(committed -> {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.io.BaseEncoding;
 import io.lockstep.gateway.lane.Lane;
+import io.lockstep.gateway.session.CutCoverage;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.TransactionIsolation;
 import io.lockstep.protocol.cluster.ClusterView;
@@ -51,7 +52,7 @@ public final class TableExport {
     static LoopFuture<List<Object[]>> exportSnapshot(Session session) {
         checkAdministrator(session);
         TransactionIsolation isolation = session.transaction().isolation();
-        return isolation.acquireSnapshot(true).thenApply(snapshot -> {
+        return isolation.acquireSnapshot(CutCoverage.ALL_SHARDS).thenApply(snapshot -> {
             Cut cut = snapshot.cut();
             session.lane().exportPins().pinCut(cut).accept(IDLE_PIN_NANOS);
             isolation.releaseSnapshot(snapshot);

@@ -127,14 +127,14 @@ public final class SessionToken implements SchemaContext.TokenState {
         return awaitPositions(NO_SHARD);
     }
 
-    /**
-     * Waits until a cut covers the token and what the session's read consistency requires.
-     *
-     * @param asksAllShards whether the cut must cover every committed write, also those that are not acknowledged yet
-     */
-    public LoopFuture<Void> awaitReadCut(boolean asksAllShards) {
-        return (asksAllShards ? addCutOfAllShards() : session.freshness().refreshToken())
-                .thenCompose(_ -> awaitPositions(NO_SHARD));
+    /** Waits until a cut covers the token and {@code required}. */
+    public LoopFuture<Void> awaitReadCut(CutCoverage required) {
+        LoopFuture<Void> refresh = switch (required) {
+            case TOKEN -> LoopFuture.DONE;
+            case READ_CONSISTENCY -> session.freshness().refreshToken();
+            case ALL_SHARDS -> addCutOfAllShards();
+        };
+        return refresh.thenCompose(_ -> awaitPositions(NO_SHARD));
     }
 
     LoopFuture<Void> addCutOfAllShards() {

@@ -33,12 +33,13 @@ public final class Snapshot {
         }));
     }
 
-    /** Pins a cut that covers the session's token: the latest if {@code asksAllShards}, and otherwise perhaps a stable one. */
-    static LoopFuture<Snapshot> acquire(Session session, boolean asksAllShards) {
+    /** Pins a cut that covers the session's token: the latest if it asks all shards, and otherwise perhaps a stable one. */
+    static LoopFuture<Snapshot> acquire(Session session, CutCoverage required) {
         return session.token()
-                .awaitReadCut(asksAllShards)
+                .awaitReadCut(required)
                 .thenCompose(_ -> session.token().awaitNode())
-                .thenCompose(_ -> asksAllShards ? pinLatestCut(session) : pinPreferredCut(session));
+                .thenCompose(
+                        _ -> required == CutCoverage.ALL_SHARDS ? pinLatestCut(session) : pinPreferredCut(session));
     }
 
     public Cut cut() {

@@ -178,7 +178,7 @@ public final class TransactionIsolation {
     }
 
     /** Returns the cut for a statement to read at. Pass it to {@link #releaseSnapshot} afterwards. */
-    public LoopFuture<Snapshot> acquireSnapshot(boolean asksAllShards) {
+    public LoopFuture<Snapshot> acquireSnapshot(CutCoverage required) {
         if (snapshot != null) {
             if (!session.token().isCoveredBy(snapshot.cut())) {
                 throw new SqlException(
@@ -189,7 +189,7 @@ public final class TransactionIsolation {
             }
             return LoopFuture.completedFuture(snapshot);
         }
-        return Snapshot.acquire(session, asksAllShards).thenApply(acquired -> {
+        return Snapshot.acquire(session, required).thenApply(acquired -> {
             snapshot = holdsOneCut() ? acquired : null;
             return acquired;
         });

@@ -6,6 +6,7 @@ import io.lockstep.gateway.feed.ChangeFeed;
 import io.lockstep.gateway.query.RowSources;
 import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.schema.TableLocks;
+import io.lockstep.gateway.session.CutCoverage;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.pgwire.copy.CopyEncoder;
@@ -119,7 +120,7 @@ final class Cursors {
                     .thenCompose(_ -> LoopFuture.failedFuture(new SqlException(ShardResult.STALE_PLAN)));
         }
         return session.token()
-                .awaitReadCut(/* asksAllShards= */ false)
+                .awaitReadCut(CutCoverage.READ_CONSISTENCY)
                 .thenCompose(_ -> session.token().confirmSchema(catalog.version()))
                 .thenCompose(_ -> {
                     ChangeFeed feed = new ChangeFeed(session, catalog, command);

@@ -3,6 +3,7 @@ package io.lockstep.gateway.statement;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.query.RouteDescriber;
+import io.lockstep.gateway.session.CutCoverage;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.gateway.settings.Setting;
@@ -75,7 +76,7 @@ final class SessionCommands {
                 }
                 return transaction
                         .isolation()
-                        .acquireSnapshot(true)
+                        .acquireSnapshot(CutCoverage.ALL_SHARDS)
                         .thenAccept(transaction.isolation()::releaseSnapshot);
             }
             case SessionCommand.DiscardAll _ -> {

@@ -70,6 +70,8 @@ class FreshReadSimulationTest extends ScriptedSimulationBase {
         dropMessages(ControllerMessage.ConfirmCut.class);
 
         assertThat(session.query(READ)).isEqualTo("ERROR 55P03");
+        assertThat(session.query("SELECT version FROM counters WHERE id IN (1, 2, 3)"))
+                .isEqualTo("0");
         assertThat(session.execute("SET lockstep.read_consistency = 'session'", READ))
                 .isEqualTo("0");
     }
