@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 /** Races on few parent keys and unique values. No cut may have an orphan or a duplicate, and no entry or lock may outlive its row. */
 final class ConstraintWorkload extends Workload {
     private static final int VALUE_COUNT = 12;
-    private static final int MEMBER_COUNT = 16;
+    private static final int PLAYER_COUNT = 16;
     private static final int RECENT_KEY_COUNT = 5;
     private static final ImmutableMap<String, String> CLAUSES_BY_CHILD = ImmutableMap.of(
             "restricted", "REFERENCES parents ON DELETE RESTRICT",
@@ -43,9 +43,9 @@ final class ConstraintWorkload extends Workload {
     List<String> listSchemaStatements() {
         List<String> statements = new ArrayList<>(List.of(
                 "CREATE TABLE parents (id bigint PRIMARY KEY)",
-                "CREATE TABLE members (id bigint PRIMARY KEY, code bigint UNIQUE, name text, is_active boolean, badge bigint,"
+                "CREATE TABLE players (id bigint PRIMARY KEY, code bigint UNIQUE, name text, is_active boolean, badge bigint,"
                         + " parent bigint REFERENCES parents ON DELETE CASCADE ON UPDATE CASCADE)",
-                "CREATE UNIQUE INDEX ON members (lower(name)) WHERE is_active"));
+                "CREATE UNIQUE INDEX ON players (lower(name)) WHERE is_active"));
         childTables.forEach(table -> statements.add("CREATE TABLE %s (id bigint PRIMARY KEY, parent bigint %s)"
                 .formatted(table, CLAUSES_BY_CHILD.get(table))));
         if (random.nextBoolean()) {
@@ -63,7 +63,7 @@ final class ConstraintWorkload extends Workload {
         cluster.executeWithRetries("INSERT INTO parents VALUES (0) ON CONFLICT DO NOTHING");
         context.startClients(2, client -> runTransactions(client, this::drawParentWrite));
         context.startClients(3, client -> runTransactions(client, this::drawChildWrite));
-        context.startClients(2, client -> runTransactions(client, this::drawMemberWrite));
+        context.startClients(2, client -> runTransactions(client, this::drawPlayerWrite));
         context.startClients(1, this::checkOneCut);
         if (rebuildsIndex) {
             context.allowTransientErrors();
@@ -75,9 +75,9 @@ final class ConstraintWorkload extends Workload {
     void checkFinalState() {
         // These need every row, entry and fence that a transaction could still hold.
         awaitUnlocked(
-                "UPDATE members SET badge = badge",
-                "UPDATE members SET code = code + 100",
-                "UPDATE members SET code = code - 100");
+                "UPDATE players SET badge = badge",
+                "UPDATE players SET code = code + 100",
+                "UPDATE players SET code = code - 100");
         checkRows(cluster::executeWithRetries);
         boolean hasBadgeIndex = !cluster.executeWithRetries("SELECT 1 FROM pg_indexes WHERE indexname = 'badges'")
                 .isEmpty();
@@ -111,13 +111,13 @@ final class ConstraintWorkload extends Workload {
 
     /** A value must be refused exactly if one row has it. */
     private void checkEntry(String columns, String values, String condition) {
-        int rowCount = cluster.executeWithRetries("SELECT id FROM members WHERE (" + condition + ") IS TRUE")
+        int rowCount = cluster.executeWithRetries("SELECT id FROM players WHERE (" + condition + ") IS TRUE")
                 .size();
         cluster.waitUntil(SimulatedCluster.RECOVERY_TIMEOUT, () -> {
             Response response = cluster.executeAndWait(
                     simulation.drawElement(cluster.nodeIds()),
                     "BEGIN",
-                    "INSERT INTO members (id, %s) VALUES (-1, %s)".formatted(columns, values),
+                    "INSERT INTO players (id, %s) VALUES (-1, %s)".formatted(columns, values),
                     "ROLLBACK");
             if (!response.isSuccess() && !response.sqlState().equals("23505")) {
                 return response.toString();
@@ -160,7 +160,7 @@ final class ConstraintWorkload extends Workload {
         for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
             String sql = simulation.drawBoolean(0.7)
                     ? writes.get()
-                    : simulation.drawElement(List.of(drawParentWrite(), drawChildWrite(), drawMemberWrite()));
+                    : simulation.drawElement(List.of(drawParentWrite(), drawChildWrite(), drawPlayerWrite()));
             boolean hasSavepoint = simulation.drawBoolean(0.3);
             Response response = hasSavepoint ? client.tryExecuteSql("SAVEPOINT s", sql) : client.tryExecuteSql(sql);
             countRefusal(response);
@@ -213,30 +213,30 @@ final class ConstraintWorkload extends Workload {
         };
     }
 
-    private String drawMemberWrite() {
-        int id = random.nextInt(MEMBER_COUNT);
+    private String drawPlayerWrite() {
+        int id = random.nextInt(PLAYER_COUNT);
         return switch (random.nextInt(10)) {
-            case 0 -> "DELETE FROM members WHERE id = " + id;
-            case 1 -> "DELETE FROM members WHERE code = " + drawValue();
-            case 2 -> "UPDATE members SET code = %d WHERE id = %d".formatted(drawValue(), id);
+            case 0 -> "DELETE FROM players WHERE id = " + id;
+            case 1 -> "DELETE FROM players WHERE code = " + drawValue();
+            case 2 -> "UPDATE players SET code = %d WHERE id = %d".formatted(drawValue(), id);
             case 3 ->
-                "UPDATE members SET is_active = NOT is_active, badge = %d WHERE id = %d".formatted(drawValue(), id);
-            case 4 -> "UPDATE members SET id = %d WHERE id = %d".formatted(random.nextInt(MEMBER_COUNT), id);
-            case 5 -> "INSERT INTO members VALUES %s, %s ON CONFLICT DO NOTHING".formatted(drawMember(), drawMember());
+                "UPDATE players SET is_active = NOT is_active, badge = %d WHERE id = %d".formatted(drawValue(), id);
+            case 4 -> "UPDATE players SET id = %d WHERE id = %d".formatted(random.nextInt(PLAYER_COUNT), id);
+            case 5 -> "INSERT INTO players VALUES %s, %s ON CONFLICT DO NOTHING".formatted(drawPlayer(), drawPlayer());
             case 6 ->
-                "INSERT INTO members VALUES %s ON CONFLICT (code) DO UPDATE SET name = excluded.name"
-                        .formatted(drawMember());
+                "INSERT INTO players VALUES %s ON CONFLICT (code) DO UPDATE SET name = excluded.name"
+                        .formatted(drawPlayer());
             case 7 ->
-                "INSERT INTO members VALUES %s ON CONFLICT (id) DO UPDATE SET code = excluded.code"
-                        .formatted(drawMember());
-            default -> "INSERT INTO members VALUES " + drawMember();
+                "INSERT INTO players VALUES %s ON CONFLICT (id) DO UPDATE SET code = excluded.code"
+                        .formatted(drawPlayer());
+            default -> "INSERT INTO players VALUES " + drawPlayer();
         };
     }
 
-    private String drawMember() {
+    private String drawPlayer() {
         return "(%d, %d, '%s%d', %s, %s, %s)"
                 .formatted(
-                        random.nextInt(MEMBER_COUNT),
+                        random.nextInt(PLAYER_COUNT),
                         drawValue(),
                         random.nextBoolean() ? "n" : "N",
                         drawValue(),
@@ -263,8 +263,8 @@ final class ConstraintWorkload extends Workload {
         client.pauseWithProbability(0.5);
         client.executeSql(
                 "BEGIN",
-                "UPDATE members SET badge = NULL WHERE badge % 2 = " + random.nextInt(2),
-                "CREATE UNIQUE INDEX badges ON members (badge)",
+                "UPDATE players SET badge = NULL WHERE badge % 2 = " + random.nextInt(2),
+                "CREATE UNIQUE INDEX badges ON players (badge)",
                 "COMMIT");
         checks.counts().add(ConstraintCheck.BUILT_INDEX);
         client.pauseWithProbability(1);
@@ -285,7 +285,7 @@ final class ConstraintWorkload extends Workload {
 
     private void checkRows(Function<String, List<String>> query) {
         List<String> parentIds = query.apply("SELECT id FROM parents");
-        for (String table : Iterables.concat(childTables, List.of("members"))) {
+        for (String table : Iterables.concat(childTables, List.of("players"))) {
             List<String> missingIds =
                     new ArrayList<>(query.apply("SELECT parent FROM " + table + " WHERE parent IS NOT NULL"));
             missingIds.removeAll(parentIds);
@@ -295,9 +295,9 @@ final class ConstraintWorkload extends Workload {
         checks.checkEqual(
                 ConstraintCheck.EXACT_ENTRIES,
                 "the look-up of code " + code,
-                query.apply("SELECT id FROM members WHERE code = " + code),
-                query.apply("SELECT id FROM members WHERE code + 0 = " + code));
-        for (String sql : List.of("SELECT code FROM members", "SELECT lower(name) FROM members WHERE is_active")) {
+                query.apply("SELECT id FROM players WHERE code = " + code),
+                query.apply("SELECT id FROM players WHERE code + 0 = " + code));
+        for (String sql : List.of("SELECT code FROM players", "SELECT lower(name) FROM players WHERE is_active")) {
             List<String> values = query.apply(sql);
             checks.checkCondition(
                     ConstraintCheck.NO_DUPLICATE,
