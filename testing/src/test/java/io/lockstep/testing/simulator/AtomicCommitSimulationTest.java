@@ -1,11 +1,14 @@
 package io.lockstep.testing.simulator;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.simulation.SimulatedNetwork;
 import io.lockstep.simulation.SimulatedNode;
@@ -183,6 +186,51 @@ class AtomicCommitSimulationTest extends ScriptedSimulationBase {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void preparedFencesAndReferencesSurviveARestart(boolean preparesDeletion) {
+        createChildren();
+        String deletion = "DELETE FROM accounts WHERE id = " + getKey(THIRD_SHARD);
+        String insertion = "INSERT INTO children VALUES (%d, %d)".formatted(getKey(PARTICIPANT), getKey(THIRD_SHARD));
+        BlockedCommit commit = new BlockedCommit(preparesDeletion ? deletion : insertion);
+        simulation.node(nodeIdsByShardId.get(PARTICIPANT)).crash();
+        cluster.startNodesAndWait();
+
+        observer.sendQuery(preparesDeletion ? insertion : deletion);
+        runForSeconds(2);
+        assertThat(observer.hasResponse()).isFalse();
+        assertThat(commit.releaseAndWait()).isEmpty();
+        assertThat(observer.awaitResult()).isEqualTo("ERROR 23503");
+    }
+
+    @Test
+    void pageOfKeysFromBeforeADeletionIsIgnored() {
+        createChildren();
+        List<Runnable> heldPages = new ArrayList<>();
+        AtomicBoolean isPageRequested = new AtomicBoolean();
+        simulation.network().setInterceptor((sender, destination, message) -> {
+            if (message instanceof ShardMessage.RequestBatch batch && batch.operations() != null
+                    && batch.operations().stream().anyMatch(Operation.ListKeys.class::isInstance)) {
+                isPageRequested.set(true);
+            } else if (isPageRequested.get() && message instanceof ShardMessage.ResponseBatch && destination.nodeId() == nodeIdsByShardId.get(PARTICIPANT)) {
+                heldPages.add(() -> simulation.network().deliver(sender, destination, message));
+                return null;
+            }
+            return message;
+        });
+        for (int index = 1; !isPageRequested.get(); index++) {
+            observer.execute("INSERT INTO children VALUES (%d, %d)".formatted(keysByShardId.get(PARTICIPANT).get(index), keysByShardId.get(THIRD_SHARD).get(index)));
+        }
+        observer.execute("DELETE FROM accounts WHERE id = " + getKey(THIRD_SHARD));
+        simulation.runFor(Duration.ofMillis(100));
+        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
+        assertThat(heldPages).isNotEmpty();
+        heldPages.forEach(Runnable::run);
+        simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(observer.query("INSERT INTO children VALUES (%d, %d)".formatted(getKey(PARTICIPANT), getKey(THIRD_SHARD)))).isEqualTo("ERROR 23503");
+    }
+
     @Test
     void locksOfADeadCoordinatorEnd() {
         BlockedCommit commit = new BlockedCommit();
@@ -311,6 +359,10 @@ class AtomicCommitSimulationTest extends ScriptedSimulationBase {
             assertThat(cluster.executeWithRetries("SELECT sum(balance), sum(abs(balance)) FROM " + relation))
                     .containsExactly("0," + 2 * transferCount);
         }
+    }
+
+    private void createChildren() {
+        observer.execute("CREATE TABLE children (id int PRIMARY KEY, account int REFERENCES accounts)");
     }
 
     private int getKey(int shardId) {

@@ -120,6 +120,24 @@ class GlobalConstraintSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void deletionsWaitForTheTransactionThatBuildsAnIndex() {
+        ScriptedSession builder = startCluster();
+        builder.execute(
+                PARENTS,
+                "CREATE TABLE lines (parent int PRIMARY KEY REFERENCES parents ON DELETE CASCADE, code int); INSERT INTO lines VALUES (1, 1), (2, 2)",
+                "BEGIN", "CREATE UNIQUE INDEX ON lines (code)", "TABLE lines");
+        List<ScriptedSession> others = List.of(openSession(1), openSession(2));
+        others.getFirst().sendQuery("DELETE FROM lines WHERE parent = 1");
+        others.getLast().sendQuery("DELETE FROM parents WHERE id = 2");
+        runForSeconds(1);
+        assertThat(others).noneMatch(ScriptedSession::hasResponse);
+
+        builder.execute("COMMIT");
+        assertThat(others).map(ScriptedSession::awaitResult).containsOnly("");
+        builder.execute("INSERT INTO lines VALUES (3, 1), (4, 2)");
+    }
+
+    @Test
     void buildFindsDuplicatesAndIncludesUncommittedRows() {
         ScriptedSession session = startCluster();
         session.execute(
