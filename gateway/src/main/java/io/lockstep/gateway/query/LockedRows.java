@@ -56,7 +56,8 @@ public final class LockedRows {
     static LoopFuture<LockedRows> readTables(Session session, Catalog catalog, List<Table> tables, ScannedKeys keys) {
         Map<Integer, List<ShardCall>> calls = new TreeMap<>();
         for (Table table : tables) {
-            List<ByteKey> lockedKeys = listLockedKeys(session, table, keys);
+            List<ByteKey> lockedKeys =
+                    needsNoLockedRows(session, catalog, table) ? List.of() : listLockedKeys(session, table, keys);
             if (!lockedKeys.isEmpty()) {
                 calls.computeIfAbsent(
                         table.id(), _ -> enqueueQuery(session, catalog, Plans.scanTable(table), lockedKeys));
@@ -138,6 +139,14 @@ public final class LockedRows {
                 .filter(Plan.TableScan.class::isInstance)
                 .map(scan -> ((Plan.TableScan) scan).table())
                 .toList();
+    }
+
+    /** The search of a constraint needs the transaction's own writes, but no further lock. DDL may have removed a key through which they cascaded. */
+    private static boolean needsNoLockedRows(Session session, Catalog catalog, Table table) {
+        return session.transaction().isolation().isUnrestricted()
+                && !session.schema().isActive()
+                && Arrays.stream(ShardPlan.listLockGroup(catalog, table.id()))
+                        .noneMatch(session.coordinator().rows().getUsedTableIds()::contains);
     }
 
     private static List<ByteKey> listLockedKeys(Session session, Table table, ScannedKeys keys) {

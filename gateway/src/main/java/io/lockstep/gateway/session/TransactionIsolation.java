@@ -104,6 +104,10 @@ public final class TransactionIsolation {
                 });
     }
 
+    public boolean isUnrestricted() {
+        return isUnrestricted;
+    }
+
     Isolation getLevel() {
         if (isUnrestricted) {
             return Isolation.READ_COMMITTED;

@@ -2,9 +2,9 @@ package io.lockstep.gateway.write;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Ints;
 import io.lockstep.gateway.query.PreparedQuery;
 import io.lockstep.gateway.session.Session;
@@ -46,6 +46,9 @@ final class ReferentialActions {
     private static final long MAX_FENCED_BYTES = 128 << 10;
 
     private static final int FENCED_KEY_OVERHEAD_BYTES = 32;
+
+    /** Each request of a scan carries the keys of its statement. */
+    private static final int MAX_STATEMENT_KEY_BYTES = 128 << 10;
 
     /** {@code newKey} is null for a deletion. */
     private record RemovedKey(
@@ -139,23 +142,18 @@ final class ReferentialActions {
         return output.toByteArray();
     }
 
-    /** Returns the parameters of {@link ReferentialStatements} that cover {@code keys}, if those take an array. */
-    private static List<Object[]> createBatches(Table parent, List<RemovedKey> keys) {
-
-        int prefixLength = parent.primaryKey().size() - 1;
-        return Multimaps.index(
-                        keys,
-                        key -> new ByteKey(KeyCodec.encode(
-                                key.oldKey.subList(0, prefixLength).toArray())))
-                .asMap()
-                .values()
-                .stream()
-                .map(group -> {
-                    Object[] parameters = group.iterator().next().oldKey.toArray();
-                    parameters[prefixLength] =
-                            group.stream().map(key -> key.oldKey.getLast()).toList();
-                    return parameters;
-                })
+    /** Divides {@code keys} into lists that one statement can have. */
+    private static List<List<List<Object>>> createBatches(List<RemovedKey> keys) {
+        int maxKeyBytes =
+                keys.stream().mapToInt(key -> key.encoded.bytes().length).max().orElseThrow();
+        ImmutableListMultimap<ByteKey, List<Object>> keysByPrefix = Multimaps.index(
+                Lists.transform(keys, RemovedKey::oldKey),
+                key -> new ByteKey(
+                        KeyCodec.encode(key.subList(0, key.size() - 1).toArray())));
+        return keysByPrefix.keySet().stream()
+                .flatMap(prefix ->
+                        Lists.partition(keysByPrefix.get(prefix), Math.ceilDiv(MAX_STATEMENT_KEY_BYTES, maxKeyBytes))
+                                .stream())
                 .toList();
     }
 
@@ -165,18 +163,18 @@ final class ReferentialActions {
         ForeignKey.Action action = key.getAction(isDeletion);
         Table parent = catalog.getTable(key.parentTableId());
         ReferentialStatements statements = createStatements(catalog, reference, isDeletion);
-        if (statements.takesNewKey()) {
+        if (statements.copiesNewKey()) {
             addKeyUpdates(parent, reference, keys);
             return;
         }
-        List<Object[]> batches = statements.takesKeyArray()
-                ? createBatches(parent, keys)
-                : keys.stream().map(removed -> removed.oldKey.toArray()).toList();
-        for (Object[] parameters : batches) {
+        List<List<List<Object>>> batches = statements.acceptsSeveralKeys()
+                ? createBatches(keys)
+                : keys.stream().map(removed -> List.of(removed.oldKey)).toList();
+        for (List<List<Object>> batch : batches) {
             if (action.changesChildren()) {
-                actions.add(() -> changeChildren(reference, isDeletion, parameters));
+                actions.add(() -> changeChildren(reference, isDeletion, batch, null));
             }
-            Step check = () -> checkChildren(reference, isDeletion, parameters);
+            Step check = () -> checkChildren(reference, isDeletion, batch);
             if (action == ForeignKey.Action.NO_ACTION && constraints.isDeferred(reference.childTableId(), key)) {
                 constraints.deferCheck(new StatementOptions.DeferredKey(reference.childTableId(), key.name()), check);
             } else if (action != ForeignKey.Action.CASCADE && action != ForeignKey.Action.SET_NULL) {
@@ -200,35 +198,45 @@ final class ReferentialActions {
                         expandKey(parent, newKey),
                         session.settings().timeZone());
             }
-            Object[] parameters = ObjectArrays.concat(key.oldKey.toArray(), newKey, Object.class);
-            actions.add(() -> changeChildren(reference, /* isDeletion= */ false, parameters));
+
+            actions.add(() -> changeChildren(reference, /* isDeletion= */ false, List.of(key.oldKey), key.newKey));
         }
     }
 
-    private LoopFuture<Void> changeChildren(Reference reference, boolean isDeletion, Object[] parameters) {
+    private LoopFuture<Void> changeChildren(
+            Reference reference, boolean isDeletion, List<List<Object>> keys, @Nullable List<Object> newKey) {
         Function<Catalog, Command.Write> binder =
-                catalog -> createStatements(catalog, reference, isDeletion).planAction();
+                catalog -> createStatements(catalog, reference, isDeletion).planAction(keys, newKey);
         return InternalStatements.runWithCurrentCatalog(session, catalog -> {
             Command.Write command = binder.apply(catalog);
             return InternalStatements.checkTableLocks(
                             session, catalog, lock -> lock.blocksWrite(catalog, command.plan()))
-                    .thenCompose(_ -> new PreparedWrite(catalog, command, parameters.length, binder)
-                            .execute(session, PackedParameters.of(parameters)))
+                    .thenCompose(_ ->
+                            new PreparedWrite(catalog, command, 0, binder).execute(session, new PackedParameters()))
                     .thenCompose(_ -> session.coordinator().rows().flush());
         });
     }
 
     /** The transaction may have dropped the constraint before a deferred check. If another one has, this one cannot commit. */
-    private LoopFuture<Void> checkChildren(Reference reference, boolean isDeletion, Object[] parameters) {
+    private LoopFuture<Void> checkChildren(Reference reference, boolean isDeletion, List<List<Object>> keys) {
         return InternalStatements.runWithCurrentCatalog(session, catalog -> {
             if (!exists(catalog, reference)) {
                 return LoopFuture.DONE;
             }
             Table child = catalog.getTable(reference.childTableId());
             Table parent = catalog.getTable(reference.key().parentTableId());
-            Plan plan = createStatements(catalog, reference, isDeletion).planViolation();
-            return InternalStatements.checkTableLocks(session, catalog, lock -> lock.blocksRead(catalog, plan))
-                    .thenCompose(_ -> new PreparedQuery(catalog, plan).collectRows(session, parameters))
+            ReferentialStatements statements = createStatements(catalog, reference, isDeletion);
+            Function<Boolean, LoopFuture<List<Object[]>>> search = acceptsNewParent -> {
+                Plan plan = statements.planViolation(keys, acceptsNewParent);
+                return InternalStatements.checkTableLocks(session, catalog, lock -> lock.blocksRead(catalog, plan))
+                        .thenCompose(_ -> new PreparedQuery(catalog, plan).collectRows(session, new Object[0]));
+            };
+            // Usually there is no child, and reading the parents takes a call for each of their shard key values.
+            return search.apply(false)
+                    .thenCompose(rows ->
+                            rows.isEmpty() || reference.key().getAction(isDeletion) == ForeignKey.Action.RESTRICT
+                                    ? LoopFuture.completedFuture(rows)
+                                    : search.apply(true))
                     .thenAccept(rows -> {
                         if (!rows.isEmpty()) {
                             throw ConstraintErrors.createStillReferenced(

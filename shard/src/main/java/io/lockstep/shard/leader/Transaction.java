@@ -2,6 +2,7 @@ package io.lockstep.shard.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.GlobalTransactionId;
 import io.lockstep.protocol.shard.Operation;
@@ -93,7 +94,7 @@ final class Transaction {
 
     /** Ends the running step, which has executed {@code plans}. */
     void becomeIdle(List<CompiledPlan> plans) {
-        for (CompiledPlan plan : plans) {
+        for (CompiledPlan plan : ImmutableSet.copyOf(plans)) {
             usedTables = usedTables.union(plan.lockedTables());
             if (!hasUsedSchema(plan.schema())) {
                 usedSchemas.add(plan.schema());

@@ -1,5 +1,7 @@
 package io.lockstep.sql.analyzer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.ForeignKey;
@@ -16,15 +18,14 @@ import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Plans the statements with which a gateway applies a foreign key to the children of removed parent keys.
- *
- * <p>Their parameters are the columns of the removed key. If possible the last of them is an array, so that one statement handles
- * many keys. ON UPDATE CASCADE takes the columns of the new key after those.
+ * Plans the statements with which a gateway applies a foreign key to the children of removed parent keys. The keys of one statement
+ * may differ only in their last column. They are literals, because a list of those is searched by hash.
  */
 public final class ReferentialStatements {
     private final Analysis analysis;
@@ -33,93 +34,85 @@ public final class ReferentialStatements {
     private final ForeignKey key;
     private final boolean isDeletion;
     private final List<SqlType> keyTypes;
-    private final List<SqlType> parameterTypes;
 
     public ReferentialStatements(Catalog catalog, Table child, ForeignKey key, boolean isDeletion) {
-        this.isDeletion = isDeletion;
         this.child = child;
         this.key = key;
+        this.isDeletion = isDeletion;
+        analysis = new Analysis(catalog, Map.of(), EvaluationContext.EMPTY, List.of());
         parent = catalog.getTable(key.parentTableId());
         keyTypes = new Plan.TableScan(parent, parent.primaryKey())
                 .types().stream().map(SqlType::withoutTypmod).toList();
-        parameterTypes = new ArrayList<>(keyTypes);
-        if (takesKeyArray()) {
-            parameterTypes.set(keyTypes.size() - 1, keyTypes.getLast().arrayType());
-        }
-        if (takesNewKey()) {
-            parameterTypes.addAll(keyTypes);
-        }
-        analysis = new Analysis(
-                catalog,
-                Map.of(),
-                EvaluationContext.EMPTY,
-                Collections.nCopies(parameterTypes.size(), SqlType.UNKNOWN));
     }
 
-    /** An UPDATE can change a shard key only under one value. */
-    public boolean takesKeyArray() {
-        boolean movesChildren = key.getAction(isDeletion) == ForeignKey.Action.SET_DEFAULT
-                && key.columns().contains(child.getShardKeyColumn());
-        return !keyTypes.getLast().isArray() && !takesNewKey() && !movesChildren;
+    /** Returns whether a statement may have more than one key. */
+    public boolean acceptsSeveralKeys() {
+        return !keyTypes.getLast().isArray() && !copiesNewKey();
     }
 
-    public boolean takesNewKey() {
+    public boolean copiesNewKey() {
         return !isDeletion && key.onUpdate() == ForeignKey.Action.CASCADE;
     }
 
-    /** Plans an action that {@link ForeignKey.Action#changesChildren}. */
-    public Command.Write planAction() {
-        ForeignKey.Action action = key.getAction(isDeletion);
+    /** Plans an action that {@link ForeignKey.Action#changesChildren}. {@code newKey} is needed if it {@link #copiesNewKey}. */
+    public Command.Write planAction(List<List<Object>> removedKeys, @Nullable List<Object> newKey) {
         List<WritePlan.Assignment> assignments = new ArrayList<>();
-        if (action != ForeignKey.Action.CASCADE || !isDeletion) {
-            for (int column : key.columns()) {
-                assignments.add(new WritePlan.Assignment(column, createNewValue(action, column)));
-            }
+        if (!isDeletion || key.onDelete() != ForeignKey.Action.CASCADE) {
+            key.columns()
+                    .forEach(column ->
+                            assignments.add(new WritePlan.Assignment(column, createNewValue(column, newKey))));
         }
         List<Expression> row = Plans.getColumnReferences(Plans.scanTable(child));
         List<Expression> childKey =
                 TableConstraints.trimValues(Lists.transform(key.columns(), row::get), key, child, parent);
-        return ModificationBinder.planChange(analysis, child, matchKeys(childKey), assignments);
+        return ModificationBinder.planChange(analysis, child, matchKeys(childKey, removedKeys), assignments);
     }
 
-    /** Plans a query for one of the keys that a child still has, and that no parent has again unless the action is RESTRICT. */
-    public Plan planViolation() {
-        Plan childKeys = selectMatches(
+    /** Plans a query for one of the keys that a child still has, and with {@code acceptsNewParent} that no parent has again. */
+    public Plan planViolation(List<List<Object>> removedKeys, boolean acceptsNewParent) {
+        UnaryOperator<Plan> selectMatches =
+                keys -> new Plan.Filter(keys, matchKeys(Plans.getColumnReferences(keys), removedKeys));
+        Plan childKeys = selectMatches.apply(
                 TableConstraints.trimColumns(new Plan.TableScan(child, key.columns()), key, child, parent));
-        Plan violations = key.getAction(isDeletion) != ForeignKey.Action.RESTRICT
+        Plan violations = acceptsNewParent
                 ? TableConstraints.findOrphans(
-                        childKeys, selectMatches(new Plan.TableScan(parent, parent.primaryKey())))
+                        childKeys, selectMatches.apply(new Plan.TableScan(parent, parent.primaryKey())))
                 : childKeys;
         return Optimizer.optimizeQuery(new Plan.Limit(violations, new Expression.Literal(1L, SqlType.BIGINT), null));
     }
 
-    private Expression createNewValue(ForeignKey.Action action, int ordinal) {
+    private Expression createNewValue(int ordinal, @Nullable List<Object> newKey) {
         TableColumn column = child.columns().get(ordinal);
         int position = key.columns().indexOf(ordinal);
-        return switch (action) {
+        return switch (key.getAction(isDeletion)) {
             case CASCADE ->
                 WriteTarget.coerceToColumn(
-                        analysis, new Expression.Parameter(keyTypes.size() + position, keyTypes.get(position)), column);
+                        analysis,
+                        new Expression.Literal(requireNonNull(newKey).get(position), keyTypes.get(position)),
+                        column);
             case SET_NULL -> new Expression.Literal(null, column.type());
             case SET_DEFAULT -> WriteTarget.getDefault(analysis, child, ordinal);
-            case NO_ACTION, RESTRICT -> throw new IllegalArgumentException(action + " changes no child");
+            case NO_ACTION, RESTRICT -> throw new IllegalStateException(key.name() + " changes no child");
         };
     }
 
-    private Plan selectMatches(Plan keys) {
-        return new Plan.Filter(keys, matchKeys(Plans.getColumnReferences(keys)));
-    }
-
-    private Expression matchKeys(List<Expression> values) {
+    private Expression matchKeys(List<Expression> values, List<List<Object>> keys) {
         List<Expression> conjuncts = new ArrayList<>();
         for (Expression value : values) {
             int position = conjuncts.size();
-            Expression parameter = new Expression.Parameter(position, parameterTypes.get(position));
+            SqlType type = keyTypes.get(position);
             conjuncts.add(
-                    position == values.size() - 1 && takesKeyArray()
+                    position == values.size() - 1 && keys.size() > 1
                             ? new Expression.ArrayComparison(
-                                    ComparisonOperator.EQUAL, value, parameter, /* isAll= */ false)
-                            : new Expression.Comparison(ComparisonOperator.EQUAL, value, parameter));
+                                    ComparisonOperator.EQUAL,
+                                    value,
+                                    new Expression.Literal(
+                                            keys.stream().map(List::getLast).toList(), type.arrayType()),
+                                    /* isAll= */ false)
+                            : new Expression.Comparison(
+                                    ComparisonOperator.EQUAL,
+                                    value,
+                                    new Expression.Literal(keys.getFirst().get(position), type)));
         }
         return Expressions.combineConjuncts(conjuncts);
     }

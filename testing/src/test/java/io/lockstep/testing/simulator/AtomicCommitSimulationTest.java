@@ -1,7 +1,5 @@
 package io.lockstep.testing.simulator;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Joiner;
@@ -16,6 +14,7 @@ import io.lockstep.testing.simulator.SqlClient.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -209,17 +208,23 @@ class AtomicCommitSimulationTest extends ScriptedSimulationBase {
         List<Runnable> heldPages = new ArrayList<>();
         AtomicBoolean isPageRequested = new AtomicBoolean();
         simulation.network().setInterceptor((sender, destination, message) -> {
-            if (message instanceof ShardMessage.RequestBatch batch && batch.operations() != null
+            if (message instanceof ShardMessage.RequestBatch batch
+                    && batch.operations() != null
                     && batch.operations().stream().anyMatch(Operation.ListKeys.class::isInstance)) {
                 isPageRequested.set(true);
-            } else if (isPageRequested.get() && message instanceof ShardMessage.ResponseBatch && destination.nodeId() == nodeIdsByShardId.get(PARTICIPANT)) {
+            } else if (isPageRequested.get()
+                    && message instanceof ShardMessage.ResponseBatch
+                    && destination.nodeId() == nodeIdsByShardId.get(PARTICIPANT)) {
                 heldPages.add(() -> simulation.network().deliver(sender, destination, message));
                 return null;
             }
             return message;
         });
         for (int index = 1; !isPageRequested.get(); index++) {
-            observer.execute("INSERT INTO children VALUES (%d, %d)".formatted(keysByShardId.get(PARTICIPANT).get(index), keysByShardId.get(THIRD_SHARD).get(index)));
+            observer.execute("INSERT INTO children VALUES (%d, %d)"
+                    .formatted(
+                            keysByShardId.get(PARTICIPANT).get(index),
+                            keysByShardId.get(THIRD_SHARD).get(index)));
         }
         observer.execute("DELETE FROM accounts WHERE id = " + getKey(THIRD_SHARD));
         simulation.runFor(Duration.ofMillis(100));
@@ -228,7 +233,9 @@ class AtomicCommitSimulationTest extends ScriptedSimulationBase {
         heldPages.forEach(Runnable::run);
         simulation.runFor(Duration.ofMillis(100));
 
-        assertThat(observer.query("INSERT INTO children VALUES (%d, %d)".formatted(getKey(PARTICIPANT), getKey(THIRD_SHARD)))).isEqualTo("ERROR 23503");
+        assertThat(observer.query(
+                        "INSERT INTO children VALUES (%d, %d)".formatted(getKey(PARTICIPANT), getKey(THIRD_SHARD))))
+                .isEqualTo("ERROR 23503");
     }
 
     @Test

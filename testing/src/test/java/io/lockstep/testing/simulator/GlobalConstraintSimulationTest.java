@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -125,7 +126,9 @@ class GlobalConstraintSimulationTest extends ScriptedSimulationBase {
         builder.execute(
                 PARENTS,
                 "CREATE TABLE lines (parent int PRIMARY KEY REFERENCES parents ON DELETE CASCADE, code int); INSERT INTO lines VALUES (1, 1), (2, 2)",
-                "BEGIN", "CREATE UNIQUE INDEX ON lines (code)", "TABLE lines");
+                "BEGIN",
+                "CREATE UNIQUE INDEX ON lines (code)",
+                "TABLE lines");
         List<ScriptedSession> others = List.of(openSession(1), openSession(2));
         others.getFirst().sendQuery("DELETE FROM lines WHERE parent = 1");
         others.getLast().sendQuery("DELETE FROM parents WHERE id = 2");
@@ -209,10 +212,10 @@ class GlobalConstraintSimulationTest extends ScriptedSimulationBase {
         ScriptedSession session = startClusterWithGateway();
         session.execute(PARENTS, createChildren(""));
         runForSeconds(5);
-        session.execute("INSERT INTO children SELECT g, 1 FROM generate_series(1, 30) g", "DELETE FROM children");
+        session.execute("INSERT INTO children SELECT g, g % 10 FROM generate_series(1, 300) g", "DELETE FROM children");
         simulation.network().partition(List.of(0), cluster.nodeIds());
         runForSeconds(5);
-        session.execute("DELETE FROM parents WHERE id = 1");
+        session.execute("DELETE FROM parents");
         if (missesTheEntries) {
             // The other replicas drop their logs, so node 0 needs snapshots.
             session.execute("CREATE TABLE filler (id int PRIMARY KEY, payload text)");
@@ -230,7 +233,7 @@ class GlobalConstraintSimulationTest extends ScriptedSimulationBase {
                         ? ""
                         : "node 0 leads no shard");
 
-        assertAllShardsRefuse(session, 1);
+        IntStream.range(0, 10).forEach(parentId -> assertAllShardsRefuse(session, parentId));
     }
 
     @Test
