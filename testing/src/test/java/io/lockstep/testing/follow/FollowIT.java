@@ -65,6 +65,9 @@ final class FollowIT extends FollowTestBase {
                 "BEGIN; ALTER TABLE t ADD g int DEFAULT 9; DROP TABLE old; ALTER TABLE t RENAME TO old; CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (8); CREATE TABLE scratch (k int); COMMIT");
         waitForOutput("copying 1 tables");
         executeInSource("INSERT INTO t VALUES (9)");
+        // An LSN does not cover DDL, so the new table exists only once the follower reports it.
+        waitUntil(() -> readFollowerLog().lines().filter(line -> line.startsWith("following")).count() == 2);
+        executeInSource("INSERT INTO t VALUES (10)");
 
         assertSameRows("TABLE t");
         assertSameRows("TABLE old");
