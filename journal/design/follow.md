@@ -40,6 +40,12 @@ The first window misses the target; the likely cause is code that is not compile
 Large transactions are slow. On four cores that other work shared, single runs applied an update of 405,000 rows in 7.5 s, and a deletion of 200,000 rows in 30 s, because a composite key takes
 one statement for each shard key value. Everything behind such a transaction waits.
 
+## Faults
+
+`FollowFaultIT` kills the follower, nodes and the source under numbered transfers, and fails when a planted bug commits inside a source transaction. One further run followed the benchmark on PostgreSQL 15, with three
+kills of the follower and one of each node, then compared and cut over under load. All 21,971 reads of two views had equal totals of customers and orders, and both sides ended with the same count and sums. Django's contrib schema was
+followed and cut over from PostgreSQL 18 as a user without superuser rights, and from 15 with a cutover that was killed and repeated.
+
 ## What went wrong
 
 The first version ended a batch only by its number of messages. Many wide transactions that each fit could then exceed the limit of one commit together. A batch now also ends once it has outgrown its buffer.

@@ -2,7 +2,6 @@ package io.lockstep.projector;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lockstep.protocol.cluster.ClusterMetadata;
 import java.util.ArrayDeque;
 
 /** Decides from which cut on the change feeds of a node keep their output, so that subscribers can resume there. */
@@ -17,11 +16,9 @@ final class FeedHistory {
     /** A process keeps what it has found on its disk for one more retention period. */
     private long expiredCut;
 
-    long advanceFirstNeededCut(ClusterMetadata metadata, long nowNanos, long usableDiskBytes) {
-        long retainedCut = metadata.retainedCut().number();
+    long advanceFirstNeededCut(long retainedCut, int retentionSeconds, long nowNanos, long usableDiskBytes) {
         samples.addLast(new Sample(nowNanos, retainedCut));
-        while (nowNanos - samples.getFirst().timeNanos
-                > SECONDS.toNanos(metadata.settings().feedRetentionSeconds())) {
+        while (nowNanos - samples.getFirst().timeNanos > SECONDS.toNanos(retentionSeconds)) {
             expiredCut = samples.removeFirst().retainedCut;
         }
         return usableDiskBytes < MIN_USABLE_DISK_BYTES ? retainedCut : expiredCut;

@@ -305,7 +305,8 @@ final class ProjectorWorker {
     private void requestCheckpoints() {
         // The output of the retained cut itself is kept: for a build it is the initial content.
         long firstNeededCut = cluster.metadata().retainedCut().number();
-        long firstFeedCut = feedHistory.advanceFirstNeededCut(cluster.metadata(), loop.nowNanos(), usableDiskBytes);
+        long firstFeedCut = feedHistory.advanceFirstNeededCut(
+                firstNeededCut, cluster.metadata().settings().feedRetentionSeconds(), loop.nowNanos(), usableDiskBytes);
         intervalCount++;
         listStages()
                 .filter(stage -> !stage.hasDurableCheckpoint()

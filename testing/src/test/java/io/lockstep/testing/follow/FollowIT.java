@@ -66,7 +66,11 @@ final class FollowIT extends FollowTestBase {
         waitForOutput("copying 1 tables");
         executeInSource("INSERT INTO t VALUES (9)");
         // An LSN does not cover DDL, so the new table exists only once the follower reports it.
-        waitUntil(() -> readFollowerLog().lines().filter(line -> line.startsWith("following")).count() == 2);
+        waitUntil(() -> readFollowerLog()
+                        .lines()
+                        .filter(line -> line.startsWith("following"))
+                        .count()
+                == 2);
         executeInSource("INSERT INTO t VALUES (10)");
 
         assertSameRows("TABLE t");

@@ -157,6 +157,20 @@ class ChangeFeedSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void keepsOneFeedOfARelationWithoutSubscribers() {
+        startCluster().execute("CREATE TABLE t (k int PRIMARY KEY)");
+        for (int count = 0; count < 3; count++) {
+            SqlClient subscriber = new SqlClient(cluster, count);
+            subscribe(subscriber, "t");
+            runForSeconds(2);
+            subscriber.close();
+        }
+        runForSeconds(2);
+
+        assertThat(countDataflows()).isEqualTo(1);
+    }
+
+    @Test
     void refusesToResumeAcrossAChangeOfItsRelation() {
         ScriptedSession session = startCluster();
         session.execute("CREATE TABLE t (k int PRIMARY KEY)", "CREATE TABLE u (k int PRIMARY KEY)");
