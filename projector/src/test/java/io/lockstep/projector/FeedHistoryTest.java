@@ -12,8 +12,7 @@ final class FeedHistoryTest {
 
     @Test
     void keepsTheCutsOfTheRetentionUnlessTheDiskIsNearlyFull() {
-        assertThat(history.advanceFirstNeededCut(10, 100, SECONDS.toNanos(0), LARGE_DISK_BYTES))
-                .isZero();
+        assertThat(history.advanceFirstNeededCut(10, 100, 0, LARGE_DISK_BYTES)).isZero();
         assertThat(history.advanceFirstNeededCut(20, 100, SECONDS.toNanos(100), LARGE_DISK_BYTES))
                 .isZero();
         assertThat(history.advanceFirstNeededCut(30, 100, SECONDS.toNanos(101), LARGE_DISK_BYTES))
