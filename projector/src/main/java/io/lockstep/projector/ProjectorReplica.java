@@ -67,6 +67,7 @@ final class ProjectorReplica {
     /** Thread-safe. */
     boolean isCaughtUp() {
         return services.cluster().viewBacklog().failures().containsKey(definition.id())
+                || services.cluster().viewBacklog().farBehindIds().contains(definition.id())
                 || stages.stream()
                         .map(StageReplica::status)
                         .allMatch(status -> status.getCompletedCut() >= catchUpCut

@@ -91,6 +91,7 @@ final class ReplicaSet {
             return false;
         }
         boolean isUnavailable = failure != null
+                || context.cluster().viewBacklog().farBehindIds().contains(dataflow.id())
                 || metadata.dataflows().findRestoreSource(dataflow.definition(), partition) != null
                 || dataflow.projectorNodeIds().stream()
                         .anyMatch(nodeIds -> nodeIds.stream().noneMatch(metadata::isLive));

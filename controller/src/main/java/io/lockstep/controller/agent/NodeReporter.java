@@ -1,5 +1,7 @@
 package io.lockstep.controller.agent;
 
+import java.util.function.Predicate;
+
 import io.lockstep.controller.feed.FeedMessage.Commit;
 import io.lockstep.controller.feed.NodeSpeed;
 import io.lockstep.controller.feed.NodeStatus;
@@ -130,7 +132,7 @@ final class NodeReporter implements StatusReporter {
                         .min()
                         .orElse(Long.MAX_VALUE),
                 () -> view.computeLagMicros(
-                        Math.min(findOldestAppliedCut(Role.PROJECTOR), findOldestAppliedCut(Role.VIEW))));
+                        findOldestAppliedCut(replica -> !view.viewBacklog().farBehindIds().contains(replica.dataflowId()))));
         return createStatus(incarnation, speed, /* isComplete= */ true, this::listProgress);
     }
 
@@ -172,7 +174,7 @@ final class NodeReporter implements StatusReporter {
     /** Returns the age of the oldest cut that a local replica of an active view has not applied. Thread-safe. */
     double computeViewLagSeconds() {
         long latestNumber = view.latestCut().number();
-        long appliedNumber = findOldestAppliedCut(Role.VIEW);
+        long appliedNumber = findOldestAppliedCut(replica -> replica.role() == Role.VIEW);
         // If that cut is no longer in memory, the oldest one that is gives a lower bound.
         for (long number = Math.max(appliedNumber, latestNumber - MutableClusterView.RECENT_CUT_COUNT) + 1;
                 number <= latestNumber;
@@ -186,12 +188,12 @@ final class NodeReporter implements StatusReporter {
     }
 
     /** Considers the initialized local replicas of active dataflows that have not failed. */
-    private long findOldestAppliedCut(Role role) {
+    private long findOldestAppliedCut(Predicate<ReplicaProgress> isSelected) {
         long latestNumber = view.latestCut().number();
         long appliedNumber = latestNumber;
         for (ReplicaProgress replica : listProgress()) {
             Dataflow dataflow = view.metadata().dataflows().get(replica.dataflowId());
-            if (replica.role() == role
+            if (isSelected.test(replica)
                     && replica.appliedCut() != ReplicaProgress.NO_CUT
                     && dataflow != null
                     && dataflow.isReadableAt(latestNumber)

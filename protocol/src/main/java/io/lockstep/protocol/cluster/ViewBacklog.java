@@ -12,6 +12,7 @@ import java.util.Map;
  * @param failures by dataflow id, why a partition has no replica that can continue
  * @param fanOuts by dataflow id, the large fan-out that its view replicas have yet to apply
  * @param consumedCuts by dataflow id, a cut that some replica of each view partition has applied, if a projector asked
+ * @param farBehindIds the dataflows that lag by seconds even on the nodes that are up, so that no other node need wait for them
  */
 public record ViewBacklog(
         long cutNumber,
@@ -19,8 +20,9 @@ public record ViewBacklog(
         List<Entry> entries,
         Map<Long, SqlError> failures,
         Map<Long, FanOut> fanOuts,
-        Map<Long, Long> consumedCuts) {
-    public static final ViewBacklog EMPTY = new ViewBacklog(0, 0, List.of(), Map.of(), Map.of(), Map.of());
+        Map<Long, Long> consumedCuts,
+ List<Long> farBehindIds) {
+    public static final ViewBacklog EMPTY = new ViewBacklog(0, 0, List.of(), Map.of(), Map.of(), Map.of(), List.of());
 
     /**
      * The slowest view partition of one dataflow, judged by its median replica.

@@ -224,6 +224,27 @@ class DegradedNodeSimulationTest extends ScriptedSimulationBase {
         assertThat(result).isEqualTo("1");
     }
 
+    @Test
+    void restartedNodeDoesNotWaitForAViewThatLagsOnAllNodes() {
+        startCluster(
+                5,
+                new ClusterSettings(2, 1, 1, 0, 1, 2, 300),
+                id -> id < 3 ? List.of(Role.CONTROLLER, Role.PROJECTOR, Role.VIEW, Role.GATEWAY) : List.of(Role.SHARD));
+        ScriptedSession session = openSession(0);
+        session.execute(CREATE_TABLE, "CREATE MATERIALIZED VIEW copies AS SELECT k, i FROM items");
+        simulation
+                .network()
+                .setInterceptor((_, _, message) -> message instanceof ShardMessage.StreamRanges ? null : message);
+        writeToShardZero(session, Duration.ofSeconds(5));
+        assertThat(session.query("SELECT i FROM copies WHERE k = 0")).isEqualTo("ERROR 55P03");
+
+        for (int nodeId : List.of(1, 2)) {
+            simulation.node(nodeId).kill();
+            cluster.startNode(nodeId);
+            simulation.runUntil(() -> cluster.isCaughtUp(nodeId), Duration.ofSeconds(10));
+        }
+    }
+
     /** Inserts 40 MB, and waits until a new replica needs a snapshot. */
     private void insertRowsAndTruncateLogs(ScriptedSession session) {
         session.execute(CREATE_TABLE);

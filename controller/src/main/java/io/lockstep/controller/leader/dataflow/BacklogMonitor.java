@@ -1,5 +1,9 @@
 package io.lockstep.controller.leader.dataflow;
 
+import io.lockstep.protocol.cluster.ClusterNode;
+
+import java.util.stream.IntStream;
+
 import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -17,6 +21,7 @@ import java.util.TreeSet;
 /** Derives from the heartbeats how far each active dataflow lags, and whether it advances. */
 public final class BacklogMonitor {
     private static final long MIN_REPORTED_LAG_MILLIS = 200;
+    private static final long FAR_BEHIND_MILLIS = 3000;
 
     /** Longer than an overloaded dataflow needs for one cut. */
     private static final long MIN_STALL_MILLIS = 750;
@@ -57,8 +62,12 @@ public final class BacklogMonitor {
     public void measure() {
         Map<Long, DataflowHealth.ViewPosition> advances = new HashMap<>();
         List<ViewBacklog.Entry> entries = new ArrayList<>();
+        List<Long> farBehindIds = new ArrayList<>();
         for (Dataflow dataflow :
                 worklist.selectDataflows(health.listLaggingDataflows(cuts, MIN_REPORTED_LAG_MILLIS / 2))) {
+            if (dataflow.state() == Dataflow.State.ACTIVE && isFarBehind(dataflow)) {
+                farBehindIds.add(dataflow.id());
+            }
             DataflowHealth.ViewPosition position = health.findSlowestViewPartition(dataflow);
             // Neither fewer writes nor rarer cuts would shorten a fan-out.
             if (position == null
@@ -85,7 +94,24 @@ public final class BacklogMonitor {
                 entries,
                 collectFailures(),
                 fanOuts.getFanOuts(),
-                fanOuts.getConsumedCuts());
+                fanOuts.getConsumedCuts(),
+ farBehindIds);
+    }
+
+    /** A dataflow that waits for a recovering projector does not count, because that recovery will end its lag. */
+    private boolean isFarBehind(Dataflow dataflow) {
+        return dataflow.projectorNodeIds().stream().allMatch(nodeIds -> nodeIds.stream().anyMatch(this::isUp))
+                && IntStream.range(0, dataflow.viewNodeIds().size())
+                        .anyMatch(partition -> health.listViewPositions(dataflow, partition, this::isUp).stream()
+                                        .mapToLong(position -> cuts.computeLagMillis(position.appliedCut(), position.knownCut()))
+                                        .min()
+                                        .orElse(0)
+                                >= FAR_BEHIND_MILLIS);
+    }
+
+    private boolean isUp(int nodeId) {
+        ClusterNode node = uncommitted.metadata().findNode(nodeId);
+        return node != null && node.isUp();
     }
 
     private Map<Long, SqlError> collectFailures() {

@@ -1,5 +1,7 @@
 package io.lockstep.controller.leader.dataflow;
 
+import java.util.function.IntPredicate;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import io.lockstep.controller.leader.state.NodeTracker;
@@ -67,15 +69,21 @@ public final class DataflowHealth {
 
     /** Of two replicas it takes the faster, since reads can avoid a minority that is slow or restarting. */
     private @Nullable ViewPosition findMedianReplica(Dataflow dataflow, int partition) {
+        List<ViewPosition> positions = listViewPositions(dataflow, partition, nodes::isLive);
+        positions.sort(Comparator.comparingLong(ViewPosition::lagCuts));
+        return positions.isEmpty() ? null : positions.get((positions.size() - 1) / 2);
+    }
+
+    /** Omits the replicas that have applied no cut. */
+    List<ViewPosition> listViewPositions(Dataflow dataflow, int partition, IntPredicate isSelectedNode) {
         List<ViewPosition> positions = new ArrayList<>();
-        for (int nodeId : Iterables.filter(dataflow.viewNodeIds().get(partition), nodes::isLive)) {
+        for (int nodeId : Iterables.filter(dataflow.viewNodeIds().get(partition), isSelectedNode::test)) {
             ReplicaProgress progress = nodes.findProgress(nodeId, dataflow.id(), Role.VIEW, partition);
             if (progress != null && progress.appliedCut() != ReplicaProgress.NO_CUT) {
                 positions.add(new ViewPosition(progress.appliedCut(), nodes.getKnownCut(nodeId, progress)));
             }
         }
-        positions.sort(Comparator.comparingLong(ViewPosition::lagCuts));
-        return positions.isEmpty() ? null : positions.get((positions.size() - 1) / 2);
+        return positions;
     }
 
     /** Returns the lag of the fastest live replica of a projector partition, or 0 if none is initialized. */
