@@ -105,20 +105,38 @@ final class RocksStateStore implements StateStore {
     @Override
     public void scanInPlace(
             byte[] from, byte[] to, boolean reverse, boolean fillsCache, Predicate<ScannedEntry> visitor) {
-        runNative(() -> iterateRange(null, from, to, reverse, fillsCache, new RocksScannedEntry(visitor)));
+        runNative(() -> iterateRange(null, from, to, reverse, fillsCache, 0, new RocksScannedEntry(visitor)));
+    }
+
+    @Override
+    public boolean tryScanInPlace(
+            byte[] from, byte[] to, boolean reverse, int maxSkippedCount, Predicate<ScannedEntry> visitor) {
+        return callNative(() -> {
+            try {
+                iterateRange(null, from, to, reverse, true, maxSkippedCount, new RocksScannedEntry(visitor));
+                return true;
+            } catch (RocksDBException e) {
+                if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
+                    return false;
+                }
+                throw e;
+            }
+        });
     }
 
     private void scanRange(@Nullable Snapshot snapshot, byte[] from, byte[] to, boolean reverse, EntryVisitor visitor)
             throws RocksDBException {
-        iterateRange(snapshot, from, to, reverse, true, iterator -> visitor.visit(iterator.key(), iterator.value()));
+        iterateRange(snapshot, from, to, reverse, true, 0, iterator -> visitor.visit(iterator.key(), iterator.value()));
     }
 
+    /** A {@code maxSkippedCount} of 0 is no limit. */
     private void iterateRange(
             @Nullable Snapshot snapshot,
             byte[] from,
             byte[] to,
             boolean reverse,
             boolean fillsCache,
+            int maxSkippedCount,
             Predicate<RocksIterator> visitor)
             throws RocksDBException {
         if (Arrays.compareUnsigned(from, to) >= 0) {
@@ -131,6 +149,7 @@ final class RocksStateStore implements StateStore {
                 ReadOptions options = new ReadOptions()
                         .setSnapshot(snapshot)
                         .setFillCache(fillsCache)
+.setMaxSkippableInternalKeys(maxSkippedCount)
                         .setPrefixSameAsStart(usesPrefixFilters)
                         .setTotalOrderSeek(!usesPrefixFilters)
                         .setIterateLowerBound(lowerBound)
@@ -544,7 +563,7 @@ final class RocksStateStore implements StateStore {
         public void scanInPlace(
                 byte[] from, byte[] to, boolean reverse, boolean fillsCache, Predicate<ScannedEntry> visitor) {
             callPinned(() -> {
-                iterateRange(snapshot, from, to, reverse, fillsCache, new RocksScannedEntry(visitor));
+                iterateRange(snapshot, from, to, reverse, fillsCache, 0, new RocksScannedEntry(visitor));
                 return true;
             });
         }

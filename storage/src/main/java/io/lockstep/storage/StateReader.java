@@ -20,6 +20,16 @@ public interface StateReader {
         scan(from, to, reverse, (key, value) -> visitor.test(ScannedEntry.of(key, value)));
     }
 
+    /**
+     * Like {@link #scanInPlace}, but gives up if the next entry lies behind more than {@code maxSkippedCount} deleted or
+     * overwritten ones, which the store may keep until a compaction. Returns whether the scan has ended normally.
+     */
+    default boolean tryScanInPlace(
+            byte[] from, byte[] to, boolean reverse, int maxSkippedCount, Predicate<ScannedEntry> visitor) {
+        scanInPlace(from, to, reverse, true, visitor);
+        return true;
+    }
+
     /** Receives entries, and may keep but not modify their arrays. */
     @FunctionalInterface
     interface EntryVisitor {

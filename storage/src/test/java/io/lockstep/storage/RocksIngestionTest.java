@@ -48,6 +48,28 @@ class RocksIngestionTest {
     }
 
     @Test
+    void limitedScanGivesUpBehindManyDeletedKeys() {
+        try (RocksStateStoreFactory factory = new RocksStateStoreFactory(directory, 16 << 20);
+                StateStore store = factory.open(STORE_NAME)) {
+            StateStore.Batch batch = store.newBatch();
+            for (int id = 0; id < 3000; id++) {
+                batch.put(Ints.toByteArray(id), new byte[1]);
+                if (id >= 1000 && id < 2000) {
+                    batch.delete(Ints.toByteArray(id));
+                }
+            }
+            batch.write();
+
+            for (boolean reverse : new boolean[] {false, true}) {
+                assertThat(store.tryScanInPlace(Ints.toByteArray(0), Ints.toByteArray(1010), reverse, 100, _ -> true))
+                        .isTrue();
+                assertThat(store.tryScanInPlace(Ints.toByteArray(990), Ints.toByteArray(2010), reverse, 100, _ -> true))
+                        .isFalse();
+            }
+        }
+    }
+
+    @Test
     void temporaryLinkLeftByCrashDoesNotDamageItsTableFile() throws IOException {
         Path storeDirectory = directory.resolve(STORE_NAME);
         try (RocksStateStoreFactory factory = new RocksStateStoreFactory(directory, 16 << 20)) {

@@ -1,5 +1,7 @@
 package io.lockstep.shard.change;
 
+import io.lockstep.runtime.work.WorkMeter;
+
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.shard.RowChangeCursor;
@@ -20,6 +22,9 @@ public final class OverlayScan implements ScannedEntry {
             return (from, to, reverse, visitor) -> store.scanInPlace(from, to, reverse, fillsCache, visitor);
         }
     }
+
+    /** The visitor never sees a deleted row, and so cannot charge the work meter for it. */
+    private static final int UNITS_PER_DELETION = 256;
 
     private final int shardId;
     private final MergedChanges changes;
@@ -88,6 +93,9 @@ public final class OverlayScan implements ScannedEntry {
     }
 
     private void visitChange(RowChangeCursor change) {
+        if (!change.hasAfter()) {
+            WorkMeter.getCurrent().addUnits(UNITS_PER_DELETION);
+        }
         isStopped = change.hasAfter() && !visitor.test(this);
         nextChange = changes.readNextChange();
     }

@@ -1,5 +1,7 @@
 package io.lockstep.shard.leader;
 
+import io.lockstep.shard.execution.WouldBlockException;
+
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.shard.change.ChangeView;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's rows as of the end of its log: a row cache over the unwritten changes over the store. Use it on the loop. */
 final class LeaderRows implements RowReader {
+    /** The store passes this many deleted rows in about 0.1 ms. A scan that meets more is repeated on another thread. */
+    private static final int MAX_SKIPPED_ROWS = 512;
+
     private final int shardId;
     private final StateStore store;
     private final ReadBudget budget;
@@ -98,11 +103,17 @@ final class LeaderRows implements RowReader {
     @Override
     public void scan(byte[] from, byte[] to, boolean reverse, Predicate<ScannedEntry> visitor) {
         budget.startRead();
-        OverlayScan.run(OverlayScan.Base.of(store, true), listUnwrittenChanges(), from, to, reverse, entry -> {
+        OverlayScan.run(this::scanStore, listUnwrittenChanges(), from, to, reverse, entry -> {
             budget.continueRead();
             return visitor.test(entry);
         });
         budget.finishRead();
+    }
+
+    private void scanStore(byte[] from, byte[] to, boolean reverse, Predicate<ScannedEntry> visitor) {
+        if (!store.tryScanInPlace(from, to, reverse, MAX_SKIPPED_ROWS, visitor)) {
+            throw new WouldBlockException();
+        }
     }
 
     RowSnapshot freeze() {

@@ -1,5 +1,9 @@
 package io.lockstep.shard.change;
 
+import io.lockstep.runtime.work.WorkMeter;
+
+import java.util.function.Supplier;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
@@ -36,6 +40,23 @@ class ChangeBufferTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private final ChangeBuffer buffer = new ChangeBuffer();
     private final NavigableMap<byte[], String> storedRows = new TreeMap<>(Arrays::compareUnsigned);
+
+    @Test
+    void scanChargesTheDeletionsThatItSkips() {
+        for (int id = 0; id < 20_000; id++) {
+            buffer.add(createKey(7, id), new ByteSlice().wrap(new byte[1]), null);
+        }
+        List<ChangeView> views = List.of(buffer.createView(buffer.getEndPosition()));
+        byte[] from = new RowKey().start(SHARD_ID, 7).toByteArray();
+        Supplier<Boolean> scan = () -> {
+            OverlayScan.run(this::scanStoredRows, views, from, createKey(7, 20_001).toByteArray(), false, _ -> true);
+            return true;
+        };
+        // The first scan sorts the changes.
+        assertThat(scan.get()).isTrue();
+
+        assertThat(WorkMeter.tryWithinBudget(WorkMeter.BUDGET_UNITS, scan)).isNull();
+    }
 
     @Test
     void eachViewKeepsItsRowsThroughAppendsAndTruncations() {
