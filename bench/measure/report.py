@@ -171,7 +171,7 @@ def print_report(directories: list[Path], launcher: Path, prints_all_windows: bo
     print_activity(periods, servers)
     print_long_jobs(jobs, servers, schedule)
     for traffic in traffics:
-        if prints_all_windows or traffic.step.faults:
+        if prints_all_windows or traffic.step.faults or traffic.step.slow_seconds:
             print_windows(traffic, servers)
     return (
         len(finished) == len(schedule.steps)

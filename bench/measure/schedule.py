@@ -5,8 +5,10 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from faults import FIELDS_BY_ACTION
+
 STEP_KINDS = ("load", "traffic", "sql", "verify")
-FAULT_ACTIONS = ("kill", "wipe", "stop", "pause", "throttle")
+FAULT_ACTIONS = ("kill", "wipe", "stop", "pause", "throttle", *FIELDS_BY_ACTION)
 
 # Selects the node that has the most projector state when the step begins.
 PROJECTOR_NODE = "projector"
@@ -39,6 +41,7 @@ class Step:
     client_options: str | None = None
     gateway_options: str | None = None
     noise: bool = False
+    slow_seconds: int | None = None
     sql: str | None = None
     faults: list[Fault] = field(default_factory=list)
 
@@ -64,6 +67,9 @@ class Schedule:
     client_options: str = ""
     connect_seconds: int = 10
     seed: int = 1
+
+    def needs_fault_library(self) -> bool:
+        return any(fault.action in FIELDS_BY_ACTION for step in self.steps for fault in step.faults)
 
     def list_size_options(self) -> list[str]:
         return [f"--customers={self.customers}", *([f"--products={self.products}"] if self.products else [])]

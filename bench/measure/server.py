@@ -1,5 +1,6 @@
 """The part of a server: it runs one node, and applies the faults and the noise of the schedule to it."""
 
+import os
 import random
 import shlex
 import shutil
@@ -10,6 +11,7 @@ import time
 from pathlib import Path
 
 from announcements import Announcement, follow_announcements
+from faults import FIELDS_BY_ACTION, FaultLibrary
 from hosts import Context, sleep_until
 from sampler import Counters, measure_fsync_millis, start_sampler
 from schedule import PROJECTOR_NODE, Fault, Step
@@ -35,6 +37,7 @@ class Node:
         self.stalled_seconds = 0.0
         self.pause_count = 0
         self.pause_lock = threading.Lock()
+        self.fault_library = FaultLibrary(context.output_directory) if context.schedule.needs_fault_library() else None
         if node_id == 0:
             data_directory.mkdir(parents=True, exist_ok=True)
             (data_directory / "create-cluster").touch()
@@ -58,8 +61,9 @@ class Node:
             "--allow-plaintext-clients",
             *shlex.split(self.context.schedule.node_options),
         ]
+        environment = {**os.environ, **(self.fault_library.get_environment() if self.fault_library else {})}
         with (self.context.output_directory / "node.log").open("a") as log:
-            self.process = subprocess.Popen(command, stdout=log, stderr=log, stdin=subprocess.DEVNULL)
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, stdin=subprocess.DEVNULL, env=environment)
         self.stalled_seconds = 0
         threading.Thread(target=self.record_readiness, args=(self.process,), daemon=True).start()
 
@@ -113,6 +117,8 @@ class Node:
             self.pause_process(fault.seconds)
         elif fault.action == "throttle":
             self.stall_repeatedly(THROTTLED_STALL_SHARE, start_time + fault.seconds)
+        elif self.fault_library and fault.action in FIELDS_BY_ACTION:
+            self.fault_library.apply_fault(fault.action, fault.seconds)
         else:
             self.stop_process(signal.SIGTERM if fault.action == "stop" else signal.SIGKILL)
             if fault.action == "wipe":
@@ -126,11 +132,24 @@ class Node:
         if step.noise:
             arguments = (announcement.start_time, measured_time + step.seconds)
             threading.Thread(target=self.add_noise, args=arguments, daemon=True).start()
-        for fault in step.faults:
+        for fault in step.faults + list_rotating_faults(step, len(self.context.servers)):
             node_id = announcement.projector_node_id if fault.node == PROJECTOR_NODE else fault.node
             # A host that has restarted does not repeat the faults of the step.
             if node_id == self.node_id and measured_time + fault.at >= time.time():
                 threading.Thread(target=self.apply_fault, args=(fault, measured_time + fault.at), daemon=True).start()
+
+
+def list_rotating_faults(step: Step, node_count: int) -> list[Fault]:
+    """Throttles another sixth of the nodes in each period of `step.slow_seconds`."""
+    if step.slow_seconds is None:
+        return []
+    node_ids = random.Random(step.name).sample(range(node_count), node_count)
+    slow_count = max(1, node_count // NODES_PER_SLOW_NODE)
+    return [
+        Fault("throttle", node_ids[(period * slow_count + index) % node_count], at, min(step.slow_seconds, step.seconds - at))
+        for period, at in enumerate(range(0, step.seconds, step.slow_seconds))
+        for index in range(slow_count)
+    ]
 
 
 def run_server(context: Context, node_id: int, data_directory: Path) -> None:
