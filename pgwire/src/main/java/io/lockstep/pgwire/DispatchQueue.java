@@ -22,14 +22,6 @@ public final class DispatchQueue {
     /** At least 5,000 statements. A delay behind fewer comes from a pause, cold code or merely many connections. */
     static final int OVERLOAD_MESSAGE_COUNT = 25_000;
 
-    /**
-     * Overloaded turns get one part of the time for this many parts of the other turns. Otherwise refusals alone can keep
-     * every turn late, so that nothing is served. The rest of the excess waits in its clients.
-     */
-    private static final int SERVED_PARTS_PER_REFUSED_PART = 6;
-
-    private static final long MAX_REFUSAL_CREDIT_NANOS = MILLISECONDS.toNanos(50);
-
     private static final long MIN_SLICE_NANOS = MICROSECONDS.toNanos(150);
     private static final long MAX_SLICE_NANOS = MILLISECONDS.toNanos(1);
 
@@ -54,16 +46,17 @@ public final class DispatchQueue {
     }
 
     private final EventLoop loop;
+    private final OverloadPolicy overload;
     private final Queue<Entry> shortTurns = new ArrayDeque<>();
     private final Queue<Entry> longTurns = new ArrayDeque<>();
     private final Runnable sliceTask = this::runSlice;
     private long messageCount;
-    private long refusalCreditNanos = MAX_REFUSAL_CREDIT_NANOS;
     private long scheduledNanos;
     private boolean isScheduled;
 
     public DispatchQueue(EventLoop loop) {
         this.loop = loop;
+        this.overload = new OverloadPolicy(loop.nowNanos());
     }
 
     /** Queues {@code entry}, which must not be queued already. */
@@ -90,26 +83,25 @@ public final class DispatchQueue {
         // While many replicas catch up, an iteration takes tens of milliseconds. With a slice of 1 ms, a request would
         // wait for about one iteration per connection.
         long shortTurnSliceNanos = Math.clamp(otherWorkNanos / 2, sliceNanos, MAX_SHORT_TURN_SLICE_NANOS);
-        nowNanos = runTurns(shortTurns, nowNanos, shortTurnSliceNanos);
-        nowNanos = runTurns(longTurns, nowNanos, sliceNanos);
+        nowNanos = runTurns(/* isShort= */ true, nowNanos, shortTurnSliceNanos);
+        nowNanos = runTurns(/* isShort= */ false, nowNanos, sliceNanos);
         isScheduled = false;
         scheduleSlice(nowNanos);
     }
 
     /** Returns the time at which the last turn ended. */
-    private long runTurns(Queue<Entry> entries, long startNanos, long sliceNanos) {
+    private long runTurns(boolean isShort, long startNanos, long sliceNanos) {
+        Queue<Entry> entries = isShort ? shortTurns : longTurns;
         long now = startNanos;
         for (int remaining = entries.size(); remaining > 0 && now - startNanos < sliceNanos; remaining--) {
             Entry entry = entries.remove();
-            boolean isOverloaded = refusalCreditNanos > 0
-                    && now - entry.enqueuedNanos > OVERLOAD_DELAY_NANOS
+            boolean isLate = now - entry.enqueuedNanos > OVERLOAD_DELAY_NANOS
                     && messageCount - entry.earlierMessageCount > OVERLOAD_MESSAGE_COUNT;
+            boolean isOverloaded = overload.shouldRefuse(isShort, isLate, now);
             messageCount += entry.source.dispatchTurn(isOverloaded);
             long turnNanos = loop.nowNanos() - now;
             now += turnNanos;
-            refusalCreditNanos = Math.min(
-                    MAX_REFUSAL_CREDIT_NANOS,
-                    refusalCreditNanos + (isOverloaded ? -turnNanos : turnNanos / SERVED_PARTS_PER_REFUSED_PART));
+            overload.recordTurn(isShort, isOverloaded, turnNanos);
         }
         return now;
     }

@@ -83,7 +83,7 @@ class DispatchQueueTest {
     }
 
     @Test
-    void refusalsThatKeepEveryTurnLateGetASeventhOfTheTime() {
+    void refusalsThatKeepEveryTurnLateGetAQuarterOfTheTime() {
         List<Boolean> turns = new ArrayList<>();
         for (int i = 0; i < 200; i++) {
             addBusySource(turns);
@@ -91,9 +91,10 @@ class DispatchQueueTest {
 
         simulation.runUntil(() -> turns.size() >= 8000, Duration.ofMinutes(1));
 
+        // In each window of 50 turns, 13 start within the first quarter.
         assertThat(turns.subList(1000, 8000))
                 .filteredOn(isOverloaded -> isOverloaded)
-                .hasSizeBetween(990, 1010);
+                .hasSizeBetween(1810, 1830);
     }
 
     /** Each of its turns takes 1 ms. */
