@@ -1,5 +1,7 @@
 package io.lockstep.shard;
 
+import java.util.stream.Collectors;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,7 +30,7 @@ class ShardRecoveryTest {
     private static final String INCREMENT = "UPDATE counters SET total = total + 1 WHERE id = 1 RETURNING total";
 
     private final ShardCluster cluster =
-            new ShardCluster(3, "CREATE TABLE counters (id bigint PRIMARY KEY, total bigint, padding text)");
+            new ShardCluster(3, "CREATE TABLE counters (id bigint PRIMARY KEY, total bigint, padding text)", "CREATE TABLE lines (id bigint, position int, body text, PRIMARY KEY (id, position))");
     private final Simulation simulation = cluster.simulation;
 
     @BeforeEach
@@ -98,6 +100,34 @@ class ShardRecoveryTest {
         simulation.node(2).crash();
         assertThat(cluster.scan(cut, cluster.getStorageId("counters")).getFirst())
                 .contains(200L, "xyz".repeat(900_000));
+    }
+
+    @Test
+    void snapshotOfManyChunksKeepsNarrowAndWideRows() {
+        for (int round = 0; round < 200; round++) {
+            int firstPosition = 100 * round;
+            cluster.commit(
+                    1,
+                    IntStream.range(firstPosition, firstPosition + 100)
+                            .mapToObj(position -> "INSERT INTO lines VALUES (1, %d, repeat('%d', %d))"
+                                    .formatted(position, position, position % 4001 == 0 ? 300_000 : 200))
+                            .toArray(String[]::new));
+        }
+        List<Object[]> expected = cluster.scan(cluster.awaitCut(), cluster.getStorageId("lines"));
+        simulation.runFor(Duration.ofSeconds(70));
+        ChangeSubscription subscription = new ChangeStreamClient(cluster.clientRuntime, 0, cluster.view, () -> {})
+                .subscribe(ShardCluster.getShardId(1), 0, 1000);
+        simulation.runUntil(subscription::isTruncated, Duration.ofSeconds(10));
+
+        simulation.node(0).crash();
+        simulation.node(0).restoreStorage(StorageImage.EMPTY);
+        cluster.startNode(0);
+        cluster.awaitCaughtUp();
+        Cut cut = cluster.awaitCut();
+        simulation.node(1).crash();
+        simulation.node(2).crash();
+
+        assertThat(cluster.scan(cut, cluster.getStorageId("lines"))).hasSize(20_000).containsExactlyElementsOf(expected);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.lockstep.shard.state;
 
+import io.lockstep.shard.change.StorageKeys;
+
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.replication.EntryView;
@@ -66,6 +68,10 @@ public final class StateWriter {
         this.onWritten = onWritten;
     }
 
+    long getMaxBacklogBytes() {
+        return maxBacklogBytes;
+    }
+
     /** Returns false while too many applied entries await their write. */
     public boolean hasCapacity() {
         return dirtyBytes + writingBytes < maxBacklogBytes;
@@ -119,7 +125,14 @@ public final class StateWriter {
             dirtyBytes -= shard.byteCount;
         }
         deletingShardIds.add(shardId);
-        submitBatch(batch -> store.addShardDeletion(batch, shardId), () -> deletingShardIds.rem(shardId));
+        submitBatch(
+                batch -> {
+                    // A needless range deletion would overlap the files of a snapshot, which would then all be compacted.
+                    if (StorageKeys.findFirst(store.data(), StorageKeys.forShard(shardId), StorageKeys.forShard(shardId + 1)) != null) {
+                        store.addShardDeletion(batch, shardId);
+                    }
+                },
+                () -> deletingShardIds.rem(shardId));
     }
 
     /** Returns whether the store may still have rows of {@code shardId} from before a {@link #deleteShard}. */
