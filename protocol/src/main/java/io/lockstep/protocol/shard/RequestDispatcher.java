@@ -1,5 +1,9 @@
 package io.lockstep.protocol.shard;
 
+import io.lockstep.protocol.cluster.GroupPlacement;
+
+import io.lockstep.protocol.cluster.ClusterMetadata;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -46,6 +50,9 @@ final class RequestDispatcher {
     private static final long UNAVAILABLE_AFTER_NANOS = SECONDS.toNanos(10);
     /** Applies once a shard has been found unavailable, so that its requests do not occupy all connections of a pool. */
     private static final long STILL_UNAVAILABLE_AFTER_NANOS = MILLISECONDS.toNanos(100);
+
+    /** Of the statements for a shard that has lost its majority while most others have not, only this many wait for it. */
+    private static final int MAX_STATEMENTS_AWAITING_MAJORITY = 2;
 
     private static final long STALLED_AFTER_NANOS = SECONDS.toNanos(60);
 
@@ -123,6 +130,21 @@ final class RequestDispatcher {
         for (int shardId = 0; shardId < routes.size(); shardId++) {
             routes.get(shardId).checkTimeouts(now);
         }
+    }
+
+    /** Returns whether {@code shardId} lacks a majority, and half of the shards do not. Its connections then have a better use. */
+    private boolean isAmongFewLostShards(int shardId) {
+        ClusterMetadata metadata = cluster.metadata();
+        return cluster.isConnected()
+                && lacksMajority(metadata, metadata.shards().get(shardId))
+                && 2 * metadata.shards().stream().filter(shard -> lacksMajority(metadata, shard)).count() <= metadata.shardCount();
+    }
+
+    private boolean lacksMajority(ClusterMetadata metadata, GroupPlacement shard) {
+        long runningCount = shard.voters().stream()
+                .filter(nodeId -> metadata.isLive(nodeId) && !peerHealth.isStopped(nodeId))
+                .count();
+        return 2 * runningCount <= shard.voters().size();
     }
 
     /** Returns how long to wait for a leader that is reachable but cannot commit, as when disks stall. */
@@ -295,9 +317,25 @@ final class RequestDispatcher {
             if (hasCancellations && leader != null && oldestAgeNanos >= TICK_NANOS) {
                 sendCancellations(leader.destination);
             }
+            if (leader == null && PeerState.ofSilence(silenceNanos).isLate() && isAmongFewLostShards(shardId)) {
+                failExcessStatements();
+            }
             if (oldestAgeNanos >= RETRANSMIT_NANOS || now - outageEndNanos < 0) {
                 copyRequests().forEach(request -> retransmitOrFail(request, now));
             }
+        }
+
+        private void failExcessStatements() {
+            copyRequests().stream()
+                    .filter(PendingRequest.Execute.class::isInstance)
+                    .skip(MAX_STATEMENTS_AWAITING_MAJORITY)
+                    .toList()
+                    .forEach(this::failRequest);
+        }
+
+        private void failRequest(PendingRequest request) {
+            remove(request);
+            request.onResult(ShardResult.ofError(shardId, createUnavailableError(request)));
         }
 
         /** They are repeated, because one may be lost, or arrive before the evaluation starts. */
@@ -321,8 +359,7 @@ final class RequestDispatcher {
                 outageEndNanos = now + UNAVAILABLE_AFTER_NANOS;
             }
             if (isUnavailable || now - request.createdNanos > computeTimeoutNanos(request)) {
-                remove(request);
-                request.onResult(ShardResult.ofError(shardId, createUnavailableError(request)));
+                failRequest(request);
             } else if (leader != null && now - request.retransmitNanos >= 0) {
                 send(request, now);
             }

@@ -1,5 +1,7 @@
 package io.lockstep.testing.simulator;
 
+import java.util.stream.Stream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -195,6 +197,32 @@ class DegradedNodeSimulationTest extends ScriptedSimulationBase {
 
         cluster.startNodesAndWait();
         session.execute(insert);
+    }
+
+    @Test
+    void deadShardHoldsFewOfTheConnectionsThatWriteToIt() {
+        startCluster(
+                5,
+                new ClusterSettings(2, 1, 1, 0, 1, 2, 300),
+                id -> id < 3 ? List.of(Role.CONTROLLER, Role.PROJECTOR, Role.VIEW, Role.GATEWAY) : List.of(Role.SHARD));
+        List<ScriptedSession> pool = Stream.generate(() -> openSession(0)).limit(30).toList();
+        pool.getFirst().execute(CREATE_TABLE);
+        int deadNodeId = pool.getFirst().queryInt(SELECT_LEADER);
+        int key = pool.getFirst().findKeyOfShard(0);
+        simulation.node(deadNodeId).crash();
+        runForSeconds(2);
+
+        for (int i = 0; i < pool.size(); i++) {
+            pool.get(i).sendQuery("INSERT INTO items VALUES (" + key + ", " + i + ")");
+        }
+        runForSeconds(2);
+
+        int loopCount = simulation.node(0).process().loopCount();
+        List<ScriptedSession> waiting = pool.stream().filter(session -> !session.hasResponse()).toList();
+        assertThat(waiting).hasSizeBetween(1, 2 * loopCount);
+        assertThat(pool).filteredOn(ScriptedSession::hasResponse).allMatch(session -> session.awaitResult().equals("ERROR 57P03"));
+        cluster.startNodesAndWait();
+        assertThat(waiting).noneMatch(session -> session.awaitResult().startsWith("ERROR"));
     }
 
     @Test
