@@ -5,38 +5,35 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.replication.raft.DiskHealth;
 
-/** Rates a disk by the geometric mean of its sync times in consecutive windows, which one long pause hardly changes. */
+/** Rates a disk by the geometric mean of its last few sync times, which one long pause hardly changes. */
 final class SyncTimeMonitor {
-    private static final long MIN_WINDOW_NANOS = SECONDS.toNanos(5);
-    private static final int MIN_WINDOW_SAMPLE_COUNT = 4;
+    private static final int SMOOTHING_SAMPLE_COUNT = 4;
+    private static final long MIN_SLOW_PERIOD_NANOS = SECONDS.toNanos(3);
     private static final long MAX_FAST_NANOS = MILLISECONDS.toNanos(20);
-    private static final long MIN_SLOW_NANOS = MILLISECONDS.toNanos(100);
+    private static final long MIN_SLOW_NANOS = MILLISECONDS.toNanos(50);
 
-    private long windowStartNanos;
-    private int sampleCount;
-    private double logarithmSum;
-    private double previousMeanNanos;
+    private double meanLogarithm;
+    private double meanNanos;
     private long lastSampleNanos;
+    private long slowPeriodStartNanos;
+    private boolean isSlow;
 
     void recordSync(long durationNanos, long nowNanos) {
-        if (sampleCount++ == 0) {
-            windowStartNanos = nowNanos - durationNanos;
+        if (meanNanos < MIN_SLOW_NANOS) {
+            slowPeriodStartNanos = nowNanos;
         }
         lastSampleNanos = durationNanos;
-        logarithmSum += StrictMath.log1p((double) durationNanos);
-        if (sampleCount >= MIN_WINDOW_SAMPLE_COUNT && nowNanos - windowStartNanos >= MIN_WINDOW_NANOS) {
-            previousMeanNanos = StrictMath.exp(logarithmSum / sampleCount);
-            sampleCount = 0;
-            logarithmSum = 0;
-        }
+        meanLogarithm += (StrictMath.log1p((double) durationNanos) - meanLogarithm) / SMOOTHING_SAMPLE_COUNT;
+        meanNanos = StrictMath.exp(meanLogarithm);
+        isSlow = meanNanos >= MIN_SLOW_NANOS && nowNanos - slowPeriodStartNanos >= MIN_SLOW_PERIOD_NANOS;
     }
 
-    /** If all disks become slow at once, their windows end at different times. So the last sample counts too. */
+    /** If all disks become slow at once, their means rise at different times. So the last sample counts too. */
     DiskHealth getHealth() {
-        if (previousMeanNanos >= MIN_SLOW_NANOS) {
+        if (isSlow) {
             return DiskHealth.SLOW;
         }
-        return Math.max(previousMeanNanos, (double) lastSampleNanos) <= MAX_FAST_NANOS
+        return Math.max(meanNanos, (double) lastSampleNanos) <= MAX_FAST_NANOS
                 ? DiskHealth.FAST
                 : DiskHealth.MODERATE;
     }
