@@ -79,7 +79,8 @@ class CrashLoopGuardTest {
                 List.of(),
                 Map.of((long) FATAL_INDEX_ID, ReplicaFailures.create("quarantined")),
                 Map.of(),
-                Map.of(), List.of()));
+                Map.of(),
+                List.of()));
         runFor(Duration.ofMinutes(5));
 
         assertThat(crashCount).isEqualTo(previousCrashCount);

@@ -1,7 +1,5 @@
 package io.lockstep.shard;
 
-import java.util.stream.Collectors;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,8 +27,10 @@ import org.junit.jupiter.api.Test;
 class ShardRecoveryTest {
     private static final String INCREMENT = "UPDATE counters SET total = total + 1 WHERE id = 1 RETURNING total";
 
-    private final ShardCluster cluster =
-            new ShardCluster(3, "CREATE TABLE counters (id bigint PRIMARY KEY, total bigint, padding text)", "CREATE TABLE lines (id bigint, position int, body text, PRIMARY KEY (id, position))");
+    private final ShardCluster cluster = new ShardCluster(
+            3,
+            "CREATE TABLE counters (id bigint PRIMARY KEY, total bigint, padding text)",
+            "CREATE TABLE lines (id bigint, position int, body text, PRIMARY KEY (id, position))");
     private final Simulation simulation = cluster.simulation;
 
     @BeforeEach
@@ -127,7 +127,9 @@ class ShardRecoveryTest {
         simulation.node(1).crash();
         simulation.node(2).crash();
 
-        assertThat(cluster.scan(cut, cluster.getStorageId("lines"))).hasSize(20_000).containsExactlyElementsOf(expected);
+        assertThat(cluster.scan(cut, cluster.getStorageId("lines")))
+                .hasSize(20_000)
+                .containsExactlyElementsOf(expected);
     }
 
     @Test

@@ -149,7 +149,7 @@ final class RocksStateStore implements StateStore {
                 ReadOptions options = new ReadOptions()
                         .setSnapshot(snapshot)
                         .setFillCache(fillsCache)
-.setMaxSkippableInternalKeys(maxSkippedCount)
+                        .setMaxSkippableInternalKeys(maxSkippedCount)
                         .setPrefixSameAsStart(usesPrefixFilters)
                         .setTotalOrderSeek(!usesPrefixFilters)
                         .setIterateLowerBound(lowerBound)

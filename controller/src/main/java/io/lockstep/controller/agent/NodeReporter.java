@@ -1,7 +1,5 @@
 package io.lockstep.controller.agent;
 
-import java.util.function.Predicate;
-
 import io.lockstep.controller.feed.FeedMessage.Commit;
 import io.lockstep.controller.feed.NodeSpeed;
 import io.lockstep.controller.feed.NodeStatus;
@@ -24,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Collects the status of the local roles, and passes committed shard positions to the reporter of their lane. */
@@ -131,8 +130,8 @@ final class NodeReporter implements StatusReporter {
                         .mapToLong(GroupReporter::getAppliedCutNumber)
                         .min()
                         .orElse(Long.MAX_VALUE),
-                () -> view.computeLagMicros(
-                        findOldestAppliedCut(replica -> !view.viewBacklog().farBehindIds().contains(replica.dataflowId()))));
+                () -> view.computeLagMicros(findOldestAppliedCut(
+                        replica -> !view.viewBacklog().farBehindIds().contains(replica.dataflowId()))));
         return createStatus(incarnation, speed, /* isComplete= */ true, this::listProgress);
     }
 

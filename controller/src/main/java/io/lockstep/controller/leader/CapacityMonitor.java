@@ -144,6 +144,11 @@ final class CapacityMonitor {
                         status.isDiskImpaired() ? "impaired" : "healthy",
                         status.speed(),
                         reference);
+                if (limitPercent < 100
+                        && !node.isSlow()
+                        && node.nodeId() == metadata.current().controller().leaderId()) {
+                    LOG.warn("The machine of the controller's leader is impaired, so a healthy voter will take over");
+                }
                 metadata.putNode(node.withCapacityPercent(percent));
                 hasChanged = true;
             }

@@ -21,7 +21,7 @@ public record ViewBacklog(
         Map<Long, SqlError> failures,
         Map<Long, FanOut> fanOuts,
         Map<Long, Long> consumedCuts,
- List<Long> farBehindIds) {
+        List<Long> farBehindIds) {
     public static final ViewBacklog EMPTY = new ViewBacklog(0, 0, List.of(), Map.of(), Map.of(), Map.of(), List.of());
 
     /**

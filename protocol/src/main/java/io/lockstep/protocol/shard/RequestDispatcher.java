@@ -1,14 +1,12 @@
 package io.lockstep.protocol.shard;
 
-import io.lockstep.protocol.cluster.GroupPlacement;
-
-import io.lockstep.protocol.cluster.ClusterMetadata;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.shard.ShardMessage.LeaderQuery;
 import io.lockstep.protocol.shard.ShardMessage.LeaderStatus;
 import io.lockstep.protocol.shard.ShardMessage.UnknownPlan;
@@ -137,7 +135,11 @@ final class RequestDispatcher {
         ClusterMetadata metadata = cluster.metadata();
         return cluster.isConnected()
                 && lacksMajority(metadata, metadata.shards().get(shardId))
-                && 2 * metadata.shards().stream().filter(shard -> lacksMajority(metadata, shard)).count() <= metadata.shardCount();
+                && 2
+                                * metadata.shards().stream()
+                                        .filter(shard -> lacksMajority(metadata, shard))
+                                        .count()
+                        <= metadata.shardCount();
     }
 
     private boolean lacksMajority(ClusterMetadata metadata, GroupPlacement shard) {

@@ -33,8 +33,6 @@ final class SyncTimeMonitor {
         if (isSlow) {
             return DiskHealth.SLOW;
         }
-        return Math.max(meanNanos, (double) lastSampleNanos) <= MAX_FAST_NANOS
-                ? DiskHealth.FAST
-                : DiskHealth.MODERATE;
+        return Math.max(meanNanos, (double) lastSampleNanos) <= MAX_FAST_NANOS ? DiskHealth.FAST : DiskHealth.MODERATE;
     }
 }

@@ -1,10 +1,9 @@
 package io.lockstep.shard.change;
 
-import io.lockstep.runtime.work.WorkMeter;
-
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.shard.RowChangeCursor;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.storage.ByteSlice;
 import io.lockstep.storage.ScannedEntry;
 import io.lockstep.storage.StateReader;

@@ -1,13 +1,12 @@
 package io.lockstep.shard.leader;
 
-import io.lockstep.shard.execution.WouldBlockException;
-
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.shard.change.ChangeView;
 import io.lockstep.shard.change.OverlayScan;
 import io.lockstep.shard.change.RowKey;
 import io.lockstep.shard.execution.RowReader;
+import io.lockstep.shard.execution.WouldBlockException;
 import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.UnwrittenChanges;
 import io.lockstep.storage.ByteSlice;

@@ -11,12 +11,7 @@ import io.lockstep.storage.compression.Compressor;
  * @param payloadOffset the start of the content, or of its compressed form, in {@code bytes}
  */
 record SnapshotBlock(
-        int entryCount,
-        End end,
-        int contentLength,
-        boolean isCompressed,
-        byte[] bytes,
-        int payloadOffset) {
+        int entryCount, End end, int contentLength, boolean isCompressed, byte[] bytes, int payloadOffset) {
     enum End {
         BETWEEN_ENTRIES,
         WITHIN_VALUE,
@@ -39,7 +34,12 @@ record SnapshotBlock(
     static SnapshotBlock decodeHeader(byte[] bytes) {
         ByteReader input = new ByteReader(bytes);
         return new SnapshotBlock(
-                input.readVarInt(), End.values()[input.readByte()], input.readVarInt(), input.readByte() == 1, bytes, input.skip(0));
+                input.readVarInt(),
+                End.values()[input.readByte()],
+                input.readVarInt(),
+                input.readByte() == 1,
+                bytes,
+                input.skip(0));
     }
 
     ByteReader readContent() {

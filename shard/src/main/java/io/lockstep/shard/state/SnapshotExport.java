@@ -1,16 +1,13 @@
 package io.lockstep.shard.state;
 
-import io.lockstep.storage.ByteSlice;
-
-import io.lockstep.storage.ScannedEntry;
-
-import io.lockstep.runtime.work.BackgroundScheduler;
-
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.SnapshotReader;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.work.BackgroundScheduler;
 import io.lockstep.shard.change.StorageKeys;
+import io.lockstep.storage.ByteSlice;
 import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.ScannedEntry;
 import io.lockstep.storage.StateSnapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +63,9 @@ public final class SnapshotExport implements SnapshotReader {
             return;
         }
         store.wideRowReads()
-                .submitLong(() -> encodeChunk(source), chunk -> callback.onChunk(chunk, blockEnd == SnapshotBlock.End.OF_SNAPSHOT));
+                .submitLong(
+                        () -> encodeChunk(source),
+                        chunk -> callback.onChunk(chunk, blockEnd == SnapshotBlock.End.OF_SNAPSHOT));
     }
 
     /** A chunk ends after a divided value, so that the receiver can store that. */

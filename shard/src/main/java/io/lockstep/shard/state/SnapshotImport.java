@@ -1,17 +1,5 @@
 package io.lockstep.shard.state;
 
-import io.lockstep.storage.ByteSlice;
-
-import io.lockstep.runtime.work.BackgroundScheduler;
-
-import java.util.function.BiConsumer;
-
-import java.nio.ByteBuffer;
-
-import java.util.ArrayList;
-
-import java.util.List;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -19,8 +7,13 @@ import io.lockstep.protocol.cluster.StoredCatalogVersion;
 import io.lockstep.replication.SnapshotWriter;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.work.BackgroundScheduler;
 import io.lockstep.shard.change.StorageKeys;
-import java.util.Arrays;
+import io.lockstep.storage.ByteSlice;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +68,8 @@ public final class SnapshotImport implements SnapshotWriter {
         if (end == SnapshotBlock.End.OF_SNAPSHOT) {
             // Not in finish(), which must submit the header before the replica can be removed.
             storePendingBlocks(() -> awaitCatalog(onWritten));
-        } else if (end == SnapshotBlock.End.WITHIN_VALUE || pendingBytes < Math.min(MAX_PENDING_BYTES, writer.getMaxBacklogBytes() / 16)) {
+        } else if (end == SnapshotBlock.End.WITHIN_VALUE
+                || pendingBytes < Math.min(MAX_PENDING_BYTES, writer.getMaxBacklogBytes() / 16)) {
             loop.execute(onWritten);
         } else {
             storePendingBlocks(onWritten);
@@ -88,7 +82,10 @@ public final class SnapshotImport implements SnapshotWriter {
         pendingBytes = 0;
         if (blocks.stream().mapToInt(SnapshotBlock::entryCount).sum() < MIN_ENTRIES_PER_FILE) {
             writer.submitBatch(
-                    batch -> writeEntries(blocks, (key, value) -> batch.put(key.toByteArray(), value.array(), value.offset(), value.length())),
+                    batch -> writeEntries(
+                            blocks,
+                            (key, value) ->
+                                    batch.put(key.toByteArray(), value.array(), value.offset(), value.length())),
                     onStored);
         } else {
             writer.submit(
@@ -115,7 +112,9 @@ public final class SnapshotImport implements SnapshotWriter {
                 readSlice(input, value);
                 if (value.length() < valueLength) {
                     dividedValue = dividedValue == null ? ByteBuffer.allocate(valueLength) : dividedValue;
-                    if (dividedValue.put(value.array(), value.offset(), value.length()).hasRemaining()) {
+                    if (dividedValue
+                            .put(value.array(), value.offset(), value.length())
+                            .hasRemaining()) {
                         continue;
                     }
                     value.wrap(dividedValue.array());
@@ -136,7 +135,8 @@ public final class SnapshotImport implements SnapshotWriter {
     }
 
     private void awaitCatalog(Runnable onStored) {
-        if (storedCatalog.requireVersion(AppliedState.decodeCatalogVersion(requireNonNull(header, "snapshot has no header")))) {
+        if (storedCatalog.requireVersion(
+                AppliedState.decodeCatalogVersion(requireNonNull(header, "snapshot has no header")))) {
             onStored.run();
         } else {
             loop.schedule(CATALOG_POLL_INTERVAL_NANOS, () -> awaitCatalog(onStored));

@@ -1,7 +1,5 @@
 package io.lockstep.shard.state;
 
-import io.lockstep.shard.change.StorageKeys;
-
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.replication.EntryView;
@@ -9,6 +7,7 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.runtime.work.BackgroundScheduler;
+import io.lockstep.shard.change.StorageKeys;
 import io.lockstep.storage.StateSnapshot;
 import io.lockstep.storage.StateStore;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -127,8 +126,11 @@ public final class StateWriter {
         deletingShardIds.add(shardId);
         submitBatch(
                 batch -> {
-                    // A needless range deletion would overlap the files of a snapshot, which would then all be compacted.
-                    if (StorageKeys.findFirst(store.data(), StorageKeys.forShard(shardId), StorageKeys.forShard(shardId + 1)) != null) {
+                    // A needless range deletion would overlap the files of a snapshot, which would then all be
+                    // compacted.
+                    if (StorageKeys.findFirst(
+                                    store.data(), StorageKeys.forShard(shardId), StorageKeys.forShard(shardId + 1))
+                            != null) {
                         store.addShardDeletion(batch, shardId);
                     }
                 },

@@ -1,9 +1,5 @@
 package io.lockstep.shard.change;
 
-import io.lockstep.runtime.work.WorkMeter;
-
-import java.util.function.Supplier;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
@@ -11,6 +7,7 @@ import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.LargeArrays;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.storage.ByteSlice;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.ScannedEntry;
@@ -25,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +47,8 @@ class ChangeBufferTest {
         List<ChangeView> views = List.of(buffer.createView(buffer.getEndPosition()));
         byte[] from = new RowKey().start(SHARD_ID, 7).toByteArray();
         Supplier<Boolean> scan = () -> {
-            OverlayScan.run(this::scanStoredRows, views, from, createKey(7, 20_001).toByteArray(), false, _ -> true);
+            OverlayScan.run(
+                    this::scanStoredRows, views, from, createKey(7, 20_001).toByteArray(), false, _ -> true);
             return true;
         };
         // The first scan sorts the changes.

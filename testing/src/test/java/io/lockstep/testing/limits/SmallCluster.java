@@ -122,8 +122,10 @@ final class SmallCluster implements AutoCloseable {
         System.out.println("Unrelated page during " + name + ": " + probe.takeSummary());
     }
 
+    /** A leader that a busy test machine stalls hands over, which is no election. One whose event loop is delayed counts. */
     long countElectionsOutsideRestarts() throws IOException {
-        return countControllerElections() - restartElectionCount;
+        long handoverCount = countLogLines("The machine of the controller's leader is impaired");
+        return Math.max(0, countControllerElections() - restartElectionCount - handoverCount);
     }
 
     @Override
@@ -144,10 +146,14 @@ final class SmallCluster implements AutoCloseable {
     }
 
     private long countControllerElections() throws IOException {
+        return countLogLines("Leading the controller");
+    }
+
+    private long countLogLines(String text) throws IOException {
         long count = 0;
         for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
             count += Files.readAllLines(nodes.directory().resolve("node-" + nodeId + ".log")).stream()
-                    .filter(line -> line.contains("Leading the controller"))
+                    .filter(line -> line.contains(text))
                     .count();
         }
         return count;

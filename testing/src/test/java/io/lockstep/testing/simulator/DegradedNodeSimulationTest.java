@@ -1,7 +1,5 @@
 package io.lockstep.testing.simulator;
 
-import java.util.stream.Stream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -19,6 +17,7 @@ import io.lockstep.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A cluster in which one node has a full disk, a slow disk or a slow link, or one shard has no replica left. */
@@ -205,7 +204,8 @@ class DegradedNodeSimulationTest extends ScriptedSimulationBase {
                 5,
                 new ClusterSettings(2, 1, 1, 0, 1, 2, 300),
                 id -> id < 3 ? List.of(Role.CONTROLLER, Role.PROJECTOR, Role.VIEW, Role.GATEWAY) : List.of(Role.SHARD));
-        List<ScriptedSession> pool = Stream.generate(() -> openSession(0)).limit(30).toList();
+        List<ScriptedSession> pool =
+                Stream.generate(() -> openSession(0)).limit(30).toList();
         pool.getFirst().execute(CREATE_TABLE);
         int deadNodeId = pool.getFirst().queryInt(SELECT_LEADER);
         int key = pool.getFirst().findKeyOfShard(0);
@@ -218,9 +218,12 @@ class DegradedNodeSimulationTest extends ScriptedSimulationBase {
         runForSeconds(2);
 
         int loopCount = simulation.node(0).process().loopCount();
-        List<ScriptedSession> waiting = pool.stream().filter(session -> !session.hasResponse()).toList();
+        List<ScriptedSession> waiting =
+                pool.stream().filter(session -> !session.hasResponse()).toList();
         assertThat(waiting).hasSizeBetween(1, 2 * loopCount);
-        assertThat(pool).filteredOn(ScriptedSession::hasResponse).allMatch(session -> session.awaitResult().equals("ERROR 57P03"));
+        assertThat(pool)
+                .filteredOn(ScriptedSession::hasResponse)
+                .allMatch(session -> session.awaitResult().equals("ERROR 57P03"));
         cluster.startNodesAndWait();
         assertThat(waiting).noneMatch(session -> session.awaitResult().startsWith("ERROR"));
     }

@@ -1,11 +1,8 @@
 package io.lockstep.controller.leader.dataflow;
 
-import io.lockstep.protocol.cluster.ClusterNode;
-
-import java.util.stream.IntStream;
-
 import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.state.CutChain;
+import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.ViewBacklog;
 import io.lockstep.sql.SqlError;
@@ -17,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Derives from the heartbeats how far each active dataflow lags, and whether it advances. */
 public final class BacklogMonitor {
@@ -95,15 +93,17 @@ public final class BacklogMonitor {
                 collectFailures(),
                 fanOuts.getFanOuts(),
                 fanOuts.getConsumedCuts(),
- farBehindIds);
+                farBehindIds);
     }
 
     /** A dataflow that waits for a recovering projector does not count, because that recovery will end its lag. */
     private boolean isFarBehind(Dataflow dataflow) {
-        return dataflow.projectorNodeIds().stream().allMatch(nodeIds -> nodeIds.stream().anyMatch(this::isUp))
+        return dataflow.projectorNodeIds().stream()
+                        .allMatch(nodeIds -> nodeIds.stream().anyMatch(this::isUp))
                 && IntStream.range(0, dataflow.viewNodeIds().size())
                         .anyMatch(partition -> health.listViewPositions(dataflow, partition, this::isUp).stream()
-                                        .mapToLong(position -> cuts.computeLagMillis(position.appliedCut(), position.knownCut()))
+                                        .mapToLong(position ->
+                                                cuts.computeLagMillis(position.appliedCut(), position.knownCut()))
                                         .min()
                                         .orElse(0)
                                 >= FAR_BEHIND_MILLIS);

@@ -1,7 +1,5 @@
 package io.lockstep.controller.leader.dataflow;
 
-import java.util.function.IntPredicate;
-
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import io.lockstep.controller.leader.state.NodeTracker;
@@ -18,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
