@@ -146,7 +146,12 @@ def list_rotating_faults(step: Step, node_count: int) -> list[Fault]:
     node_ids = random.Random(step.name).sample(range(node_count), node_count)
     slow_count = max(1, node_count // NODES_PER_SLOW_NODE)
     return [
-        Fault("throttle", node_ids[(period * slow_count + index) % node_count], at, min(step.slow_seconds, step.seconds - at))
+        Fault(
+            "throttle",
+            node_ids[(period * slow_count + index) % node_count],
+            at,
+            min(step.slow_seconds, step.seconds - at),
+        )
         for period, at in enumerate(range(0, step.seconds, step.slow_seconds))
         for index in range(slow_count)
     ]
