@@ -46,9 +46,6 @@ public final class Transaction implements TransactionContext, SchemaContext.Tran
     private boolean isContinuedByQuery;
     private Map<String, List<Object[]>> lockedResults = Map.of();
 
-    /** See {@link StatementOptions#ownerId}. It is 0 until the first request. */
-    private long ownerId;
-
     Transaction(Session session) {
         this.session = session;
         this.isolation = new TransactionIsolation(session, this);
@@ -184,9 +181,7 @@ public final class Transaction implements TransactionContext, SchemaContext.Tran
 
     @Override
     public StatementOptions createStatementOptions() {
-        if (ownerId == 0) {
-            ownerId = session.lane().shards().allocateTransactionId();
-        }
+
         Settings settings = session.settings();
         return new StatementOptions(
                 session.coordinator().getTimestamp(),
@@ -197,7 +192,7 @@ public final class Transaction implements TransactionContext, SchemaContext.Tran
                 (int) NANOSECONDS.toMillis(settings.lockTimeoutNanos()),
                 null,
                 List.of(),
-                ownerId,
+                session.coordinator().rows().getOwnerId(),
                 constraints.listUncheckedKeys());
     }
 
@@ -301,7 +296,6 @@ public final class Transaction implements TransactionContext, SchemaContext.Tran
         session.parameters().finishTransaction(isCommitted);
         isolation.reset();
         constraints.reset();
-        ownerId = 0;
 
         isContinuedByQuery = false;
         LoopFuture<Void> release = session.schema().finishTransaction();

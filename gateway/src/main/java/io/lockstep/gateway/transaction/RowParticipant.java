@@ -43,6 +43,7 @@ public final class RowParticipant implements Participant {
     private final IntSet usedTableIds = new IntArraySet(4);
     private final IntSet insertedTableIds = new IntArraySet(2);
     private boolean mayHaveRemovedParents;
+    private long ownerId;
     private long additionCount;
     private int unsentCallCount;
     private long unsentBytes;
@@ -59,6 +60,14 @@ public final class RowParticipant implements Participant {
     @Override
     public boolean isActive() {
         return additionCount > 0;
+    }
+
+    /** See {@link StatementOptions#ownerId}. Once rows have committed, their fences block the session's next ones too. */
+    public long getOwnerId() {
+        if (ownerId == 0) {
+            ownerId = shards.allocateTransactionId();
+        }
+        return ownerId;
     }
 
     public Set<ByteKey> getLockedKeys() {
@@ -339,6 +348,7 @@ public final class RowParticipant implements Participant {
         insertedTableIds.clear();
         mayHaveRemovedParents = false;
         additionCount = 0;
+        ownerId = 0;
         totalBytes = 0;
         return this;
     }

@@ -104,8 +104,13 @@ public final class TransactionCoordinator {
 
     /** Commits the writes of a statement that is its whole transaction before it ends, so that it can start over after a failure. */
     public LoopFuture<Void> commitStatement() {
+        return commitStatementPart().thenRun(this::recordCommittedRows);
+    }
+
+    /** Like {@link #commitStatement}, for a statement that continues, and reports its committed rows if it fails. */
+    public LoopFuture<Void> commitStatementPart() {
         checkState(!isInBlock() && !schema.isActive(), "the statement is not its whole transaction");
-        return checkAndCommit(false).thenRun(this::recordCommittedRows);
+        return checkAndCommit(false);
     }
 
     /** Undoes the writes of a statement that is its whole transaction, which can then start over. */

@@ -166,23 +166,27 @@ final class BatchQueue {
     <T> LoopFuture<T> abort(SqlError cause) {
         error = PartialCommits.chooseError(error, cause);
         return Futures.repeatWhile(() -> !busyShards.isEmpty(), () -> nextReply).thenApply(_ -> {
-            SqlError finalError = requireNonNull(error);
-            if (isHidden) {
-                throw new SqlException(
-                        finalError.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN)
-                                ? new SqlError(
-                                        SqlState.SERIALIZATION_FAILURE,
-                                        "a shard did not confirm a batch of the statement")
-                                : finalError);
-            }
             throw new SqlException(
-                    committedRowCount == 0 ? finalError : PartialCommits.describe(finalError, describeCommittedRows()));
+                    describeFailure(requireNonNull(error), isHidden, committedRowCount, hasDividedValue));
         });
     }
 
-    private String describeCommittedRows() {
-        return committedRowCount + " rows"
-                + (hasDividedValue ? ", possibly with a part of a shard key value that exceeds one transaction" : "");
+    /** Returns the form of {@code failure} that tells what the batches of a statement have left. */
+    static SqlError describeFailure(
+            SqlError failure, boolean isHidden, long committedRowCount, boolean hasDividedValue) {
+        if (isHidden) {
+            return failure.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN)
+                    ? new SqlError(SqlState.SERIALIZATION_FAILURE, "a shard did not confirm a batch of the statement")
+                    : failure;
+        }
+        return committedRowCount == 0
+                ? failure
+                : PartialCommits.describe(
+                        failure,
+                        committedRowCount + " rows"
+                                + (hasDividedValue
+                                        ? ", possibly with a part of a shard key value that exceeds one transaction"
+                                        : ""));
     }
 
     private LoopFuture<Void> awaitRepliesWhile(BooleanSupplier condition) {

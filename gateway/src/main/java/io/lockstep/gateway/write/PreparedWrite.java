@@ -73,6 +73,7 @@ public final class PreparedWrite implements BatchedWrite {
     private final ConstraintEnforcer enforcer;
     private final @Nullable GlobalUpsert globalUpsert;
     private final boolean hasDeferrableKeys;
+    private final boolean isPart;
     private final boolean mayChangeShardKey;
 
     private final boolean hasDependentRows;
@@ -130,6 +131,7 @@ public final class PreparedWrite implements BatchedWrite {
                 : new WriteLocks(catalog, table, reads, command.lockKeys());
         constraints = findConstraints(catalog, plan);
         enforcer = new ConstraintEnforcer(catalog, constraints);
+        isPart = partCompletion != null;
         completion = partCompletion != null || constraints.isEmpty() ? partCompletion : this::enforceConstraints;
         globalUpsert = partCompletion != null ? null : GlobalUpsert.prepare(catalog, plan);
         hasDeferrableKeys = !(plan instanceof WritePlan.Delete)
@@ -284,6 +286,11 @@ public final class PreparedWrite implements BatchedWrite {
         return completion != null;
     }
 
+    /** Returns whether another write enforces the constraints of this one, once it has ended. */
+    boolean isPart() {
+        return isPart;
+    }
+
     ConstraintEnforcer enforcer() {
         return enforcer;
     }
@@ -312,6 +319,13 @@ public final class PreparedWrite implements BatchedWrite {
 
     boolean isRestore() {
         return plan instanceof WritePlan.Insert insert && insert.isRestore();
+    }
+
+    /** Returns whether a shard must see all rows of the statement, to refuse a second change of one of them. */
+    boolean mayAffectRowTwice() {
+        return plan instanceof WritePlan.Insert insert
+                && insert.onConflict() != null
+                && !insert.onConflict().assignments().isEmpty();
     }
 
     boolean returnsRows() {

@@ -46,6 +46,9 @@ final class RowStreamWriter {
     /** After the first request, larger ones keep the number of the transaction's parts low. */
     private static final int LATER_BUFFER_FACTOR = 4;
 
+    /** The size of a transaction of {@link #commitsInParts}, in first buffers. */
+    private static final int BUFFERS_PER_PART = 8;
+
     /** A narrow value counts as this much of a buffer. */
     private static final int MIN_BYTES_PER_VALUE = 16;
 
@@ -60,6 +63,10 @@ final class RowStreamWriter {
     private final SourceRow row;
     private final boolean isHiddenLoad;
     private final boolean allowsBulk;
+
+    /** Whether a large statement with global constraints, which a {@link BulkWriter} cannot enforce, commits as several transactions. */
+    private final boolean commitsInParts;
+
     private final int maxBufferedRows;
     private final List<BufferedRow> buffer = new ArrayList<>();
     private final List<ShardCall> calls = new ArrayList<>();
@@ -74,6 +81,10 @@ final class RowStreamWriter {
     private boolean hasUncheckedDuplicates;
 
     private long bufferedBytes;
+    private long partRowCount;
+    private long partBytes;
+    private long committedRowCount;
+    private boolean hasEndedPart;
     private @Nullable BulkWriter bulkWriter;
 
     /** {@code parameters} has those of the {@code statementParameters} that the write plan reads. */
@@ -98,11 +109,18 @@ final class RowStreamWriter {
         GlobalUpsert upsert = write.globalUpsert();
         this.globalUpsert = upsert == null ? null : upsert.start(session);
         boolean defersKeys = !isSingleStatement && write.deferKeys(session);
-        this.allowsBulk = (isHiddenLoad || (isPerKey && isSingleStatement))
-                && !write.needsResults()
+        boolean isDivisible = (isHiddenLoad || (isPerKey && isSingleStatement))
                 && !defersKeys
                 && !write.returnsRows()
                 && session.transaction().isolation().allowsSeveralKeys();
+        this.allowsBulk = isDivisible && !write.needsResults();
+        // Without a sort, only distinct shard key values keep the rows of each in one transaction.
+        this.commitsInParts = isDivisible
+                && write.needsResults()
+                && !write.isPart()
+                && locking == null
+                && !write.mayAffectRowTwice()
+                && (isHiddenLoad || !write.canRepeatShardKey());
         this.upsertKeys = allowsBulk ? write.createUpsertKeys() : null;
         this.row = new SourceRow(session, write, statementParameters, parameters, upsertKeys);
         this.keepsKeysWhole = write.hasDependentRows() || (upsertKeys != null && !upsertKeys.isDuplicateAlwaysError());
@@ -144,6 +162,9 @@ final class RowStreamWriter {
         if (globalUpsert != null) {
             return globalUpsert.finish();
         }
+        if (hasEndedPart) {
+            return commitPart().thenApply(_ -> recordCommit(List.of(), committedRowCount));
+        }
         BulkWriter bulk = bulkWriter;
         if (bulk == null) {
             // If only the shards can find a refused change of a key, one transaction makes that refusal precede every
@@ -156,17 +177,38 @@ final class RowStreamWriter {
                 .thenCompose(_ -> getRows().flush())
                 .thenCompose(_ -> bulk.finish())
                 .thenCompose(_ -> session.token().awaitVisibility())
-                .thenApply(_ -> {
-                    if (bulk.committedRowCount() > 0 && !isHiddenLoad) {
-                        session.coordinator().recordCommittedRows();
-                    }
-                    return new CombinedOutcome(calls, bulk.committedRowCount());
-                });
+                .thenApply(_ -> recordCommit(calls, bulk.committedRowCount()));
+    }
+
+    private WriteOutcome recordCommit(List<ShardCall> openCalls, long rowCount) {
+        if (rowCount > 0 && !isHiddenLoad) {
+            session.coordinator().recordCommittedRows();
+        }
+        return new CombinedOutcome(openCalls, rowCount);
+    }
+
+    /** A hidden load stays in its transaction if that has written a visible table. */
+    private LoopFuture<Void> commitPart() {
+        hasEndedPart = true;
+        partRowCount = 0;
+        partBytes = 0;
+        return finishInTransaction()
+                .thenCompose(outcome -> (isHiddenLoad
+                                ? session.coordinator().prepareBulkWrite()
+                                : session.coordinator().commitStatementPart())
+                        .thenRun(() -> {
+                            committedRowCount += outcome.countRows();
+                            calls.clear();
+                        }));
     }
 
     /** Waits for the batches in flight, then fails with {@code failure} and the number of committed rows. */
     <T> LoopFuture<T> abort(Throwable failure) {
         memory.release();
+        if (hasEndedPart) {
+            return LoopFuture.failedFuture(new SqlException(BatchQueue.describeFailure(
+                    Futures.toSqlError(failure), isHiddenLoad, committedRowCount, /* hasDividedValue= */ false)));
+        }
         return bulkWriter == null ? LoopFuture.failedFuture(failure) : bulkWriter.abort(Futures.toSqlError(failure));
     }
 
@@ -205,6 +247,11 @@ final class RowStreamWriter {
                 sizeBytes));
         bufferedBytes += sizeBytes;
         row.releaseFields();
+        partBytes += sizeBytes;
+        if (commitsInParts
+                && (++partRowCount == (long) BUFFERS_PER_PART * maxBufferedRows || partBytes >= BUFFER_BYTES)) {
+            return commitPart();
+        }
         boolean defersBulkWrite = canStartBulkWrite() && (keepsKeysWhole || write.mayChangeShardKey());
         if (bufferedBytes < BUFFER_BYTES
                 && (buffer.size() < maxBufferedRows * (calls.isEmpty() ? 1 : LATER_BUFFER_FACTOR) || defersBulkWrite)) {

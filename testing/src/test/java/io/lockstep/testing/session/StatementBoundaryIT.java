@@ -168,6 +168,24 @@ class StatementBoundaryIT extends TwoSessionFixture {
     }
 
     @Test
+    void largeWriteWithAUniqueColumnCommitsInPartsOnlyIfAllowed() throws SQLException {
+        String create = "CREATE TABLE codes (id int PRIMARY KEY, code int UNIQUE)";
+        String insert = "INSERT INTO codes SELECT g, least(g, %d) FROM generate_series(1, 40000) g";
+        first.assertFails("23505", create + "; " + insert.formatted(39999));
+        first.execute(create + "; " + insert.formatted(40000));
+        first.assertFails("23505", "INSERT INTO codes VALUES (0, 1)");
+        first.execute("TRUNCATE codes");
+
+        first.assertFails("23505", insert.formatted(39999));
+        assertThat(first.query("SELECT count(*) FROM codes")).isEqualTo("0");
+        first.execute(SET_PER_KEY);
+        first.assertFails("23505", insert.formatted(39999), "already committed: 32768 rows");
+        assertThat(executeUpdate("DELETE FROM codes")).isEqualTo(32768);
+        assertThat(executeUpdate(insert.formatted(40000))).isEqualTo(40000);
+        first.execute("DROP TABLE codes");
+    }
+
+    @Test
     void conditionalUpsertOfOneKeyMayExceedTheTransactionSize() throws SQLException {
         String insert = "INSERT INTO cells SELECT 1, s, %s FROM generate_series(1, 60000) s";
         first.execute(SET_PER_KEY, "ALTER TABLE cells ADD padding text", insert.formatted("0, repeat('x', 600)"));
