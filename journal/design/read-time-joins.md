@@ -8,7 +8,7 @@ A product that is spread over many sorted keys, as in an index on (customer, pri
 ## Sort keys and filters
 
 A row is joined either when the product changes or when a page is read. Both costs need a bound for any distribution, because there are no statistics.
-Only the last option was built.
+Only the last option was built, in two orders.
 
 | Option | Objection |
 | --- | --- |
@@ -16,11 +16,14 @@ Only the last option was built.
 | Join all rows of popular products in the read | One page may skip all of a seller's orders |
 | Sort every small key in the read | Most sellers are small, and their products have no large fan-out. Each page would sort hundreds of rows for nothing |
 | An entry for every group | The fan-out is then the number of keys, and a page opens every group of equal price |
-| **Three tests in a row: the product's rows, the key's rows of popular products, the group's rows** | Up to three copies of a row in the projector's state |
+| **Three tests in a row: the group's rows, the product's other rows, the key's remaining rows** | Up to three copies of a row in the projector's state |
 
-The first two tests share a threshold. A product that only one seller has is then either flat or in a large key, so sellers' pages never sort.
-Only popular products reach the third test, so its threshold could fall from 512 to 32 without many more seeks. A filter is a sort by no keys whose group
-entries exist only while they pass, so one planner replaced two, and an index can now have both.
+The first two tests share a threshold of 32. A product that only one seller has is then either flat or one group, so sellers' pages never sort.
+A filter is a sort by no keys whose group entries exist only while they pass, so one planner replaced two, and an index can now have both.
+Without a sort key, a small key costs the read only a scan, so that test comes first and most rows are stored once.
+
+Our first order (commit 0c71bff5) left every product of under 1,024 rows flat, then tested the key, and then the group. It bounded the cost of one repricing, and we had looked only at the best seller.
+But the mix reprices 700 ordinary products a second at half of capacity, and each rewrote about 120 scattered rows in two views. Those views fell behind for good. The bound that matters is on the *average* repricing too.
 
 The earlier layouts counted with an aggregate and joined the counts back to the rows. A plan is a tree, so each use of a count repeated the subplan below it, and three tests would have kept
 six or more copies. `GroupTagOperator` keeps a group's rows in one multiset, whose total weight is the count, and passes all rows on in one stream with a tag.

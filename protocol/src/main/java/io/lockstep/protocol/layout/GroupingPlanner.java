@@ -19,25 +19,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Plans an index that is sorted or filtered by columns of lookups, so that a change of a lookup rewrites few rows and a read
- * visits few. Three tests divide the rows, each among those that the previous one has left:
+ * visits few. Up to three tests divide the rows, each among those that the previous one has left:
  *
  * <ol>
+ *   <li>If a {@link Grouping group} has many rows, the projector joins one entry for it.
  *   <li>If few rows reference the same lookup row, the projector joins them.
- *   <li>If an index key has few rows, the read joins, filters and sorts them.
- *   <li>If a {@link Grouping group} has many rows, the projector joins one entry for it. It joins the rows of the others.
+ *   <li>If an index key has few rows, the read joins, filters and sorts them. The projector joins the rows of the others.
  * </ol>
  *
- * See journal/design/read-time-joins.md.
+ * A read that only filters needs no sort, so such an index starts with the last test, and applies the first to the rows of large keys.
+ * The tags of the rows are the codes of {@link RowKind}. See journal/design/read-time-joins.md.
  */
 final class GroupingPlanner {
-    /** The tag of the rows that reach the third test. The other tags are the codes of {@link RowKind}. */
-    private static final int LARGE_KEY_TAG = RowKind.FLAT_ROW.getCode() + 1;
+    private static final int SORTED_KEY_FACTOR = 2;
 
-    /** The first two tests share a threshold, so that a lookup row which only one key references is never left to the read. */
-    private static final int KEY_THRESHOLD_FACTOR = 2;
+    /** Filtering a row costs a read much less than sorting it, and stops at the page's limit. */
+    private static final int FILTERED_KEY_FACTOR = 16;
 
-    /** A group entry then saves at least 31 rewritten rows by default, for one seek of a read. */
+    /** The first two tests share a threshold, so that the rows of a lookup row which has only one group are never sorted by reads. */
     private static final int GROUP_THRESHOLD_DIVISOR = 16;
+
+    private static final int JOINED_TAG = RowKind.FLAT_ROW.getCode();
+    private static final int UNJOINED_TAG = RowKind.UNSORTED_ROW.getCode();
 
     /** The layout without the joined keys. */
     private final IndexLayout base;
@@ -146,48 +149,56 @@ final class GroupingPlanner {
     }
 
     private Plan tagRows(long minLargeRowCount) {
-        long minKeyRowCount = KEY_THRESHOLD_FACTOR * minLargeRowCount;
-        int readTag = RowKind.UNSORTED_ROW.getCode();
-        Plan rows = tagHeavyReferences(minKeyRowCount);
-        // A read of one first key must skip few rows, whatever its later keys are.
-        List<Integer> keyColumns = hasFilter() ? prefixColumns.subList(0, 1) : prefixColumns;
-        if (!LookupJoins.isUnique(base, keyColumns)) {
-            rows = new Plan.TagLargeGroups(
-                    rows, List.copyOf(keyColumns), minKeyRowCount, readTag, LARGE_KEY_TAG, /* addsSummary= */ false);
+        long minKeyRowCount = (joinedKeys.isEmpty() ? FILTERED_KEY_FACTOR : SORTED_KEY_FACTOR) * minLargeRowCount;
+        long minGroupRowCount = Math.max(2, minLargeRowCount / GROUP_THRESHOLD_DIVISOR);
+        Plan unjoinedRows = LookupJoins.appendColumn(base.spine(), LookupJoins.createTag(UNJOINED_TAG));
+        if (joinedKeys.isEmpty()) {
+            return tagLargeGroups(tagLargeKeys(unjoinedRows, minKeyRowCount), JOINED_TAG, minGroupRowCount);
         }
-        return canHaveGroups()
-                ? new Plan.TagLargeGroups(
-                        rows,
-                        identityColumns,
-                        Math.max(2, minLargeRowCount / GROUP_THRESHOLD_DIVISOR),
-                        LARGE_KEY_TAG,
-                        RowKind.GROUP_ROW.getCode(),
-                        /* addsSummary= */ true)
-                : rows;
-    }
-
-    /** The spine cannot count the references to a lookup that has no key or follows another, so all rows then count as heavy. */
-    private Plan tagHeavyReferences(long minRowCount) {
-        int lightTag = RowKind.FLAT_ROW.getCode();
-        int heavyTag = RowKind.UNSORTED_ROW.getCode();
+        // The spine cannot count the references to a lookup that has no key or follows another.
         if (!neededLookups.stream().allMatch(index -> LookupJoins.isReferencedBySpine(base, index))) {
-            return LookupJoins.appendColumn(base.spine(), LookupJoins.createTag(heavyTag));
+            return tagLargeKeys(tagLargeGroups(unjoinedRows, UNJOINED_TAG, minGroupRowCount), minKeyRowCount);
         }
-        Plan rows = LookupJoins.appendColumn(base.spine(), LookupJoins.createTag(lightTag));
+        Plan rows = tagLargeGroups(
+                LookupJoins.appendColumn(base.spine(), LookupJoins.createTag(JOINED_TAG)),
+                JOINED_TAG,
+                minGroupRowCount);
         for (List<Integer> references : neededLookups.stream()
                 .filter(index -> LookupJoins.canFanOut(base, index))
                 .map(index -> base.lookups().get(index).referenceColumns())
                 .distinct()
                 .toList()) {
-            rows = new Plan.TagLargeGroups(rows, references, minRowCount, lightTag, heavyTag, /* addsSummary= */ false);
+            rows = new Plan.TagLargeGroups(
+                    rows, references, minGroupRowCount, JOINED_TAG, UNJOINED_TAG, /* addsSummary= */ false);
         }
-        return rows;
+        return tagLargeKeys(rows, minKeyRowCount);
+    }
+
+    private Plan tagLargeKeys(Plan rows, long minRowCount) {
+        // A read of one first key must skip few rows, whatever its later keys are.
+        List<Integer> keyColumns = hasFilter() ? List.of(prefixColumns.getFirst()) : prefixColumns;
+        return LookupJoins.isUnique(base, keyColumns)
+                ? rows
+                : new Plan.TagLargeGroups(
+                        rows, keyColumns, minRowCount, UNJOINED_TAG, JOINED_TAG, /* addsSummary= */ false);
+    }
+
+    private Plan tagLargeGroups(Plan rows, int countedTag, long minRowCount) {
+        return canHaveGroups()
+                ? new Plan.TagLargeGroups(
+                        rows,
+                        identityColumns,
+                        minRowCount,
+                        countedTag,
+                        RowKind.GROUP_ROW.getCode(),
+                        /* addsSummary= */ true)
+                : rows;
     }
 
     /** Returns the spine. The rows that the projector does not join pass the filter, and have null for their joined keys. */
     private Plan joinLookups(Plan rows) {
         Expression isJoined = new Expression.Or(List.of(
-                LookupJoins.compareTag(rows, ComparisonOperator.GREATER_OR_EQUAL, RowKind.FLAT_ROW.getCode()),
+                LookupJoins.compareTag(rows, ComparisonOperator.EQUAL, JOINED_TAG),
                 LookupJoins.compareTag(rows, ComparisonOperator.EQUAL, RowKind.GROUP_ENTRY.getCode())));
         var joins = new LookupJoins(base, rows);
         neededLookups.forEach(index -> joins.joinLookupIf(index, isJoined));
@@ -198,11 +209,14 @@ final class GroupingPlanner {
         for (Expression key : Lists.transform(joinedValues, joins::resolve)) {
             columns.add(LookupJoins.createCase(isJoined, key, LookupJoins.createNull(key)));
         }
-        RowKind firstFlatKind = joinedKeys.isEmpty() ? RowKind.UNSORTED_ROW : RowKind.FLAT_ROW;
-        columns.add(LookupJoins.createCase(
-                LookupJoins.compareTag(rows, ComparisonOperator.GREATER_OR_EQUAL, firstFlatKind.getCode()),
-                LookupJoins.createTag(RowKind.FLAT_ROW.getCode()),
-                tag));
+        // Without joined keys, an unjoined row has its index key.
+        columns.add(
+                joinedKeys.isEmpty()
+                        ? LookupJoins.createCase(
+                                LookupJoins.compareTag(rows, ComparisonOperator.EQUAL, UNJOINED_TAG),
+                                LookupJoins.createTag(RowKind.FLAT_ROW.getCode()),
+                                tag)
+                        : tag);
         return new Plan.Project(
                 new Plan.Filter(joins.getPlan(), LookupJoins.createCase(isJoined, isAccepted, Expressions.TRUE)),
                 columns);

@@ -22,8 +22,7 @@ class SkewedViewsIT {
     private static final int VIEW_COUNT = 12;
 
     /** The rows of the orders after each step. The most popular product has 40% of them, and the largest key a third. */
-    private static final ImmutableList<Integer> ORDER_COUNTS =
-            ImmutableList.of(900, 3000, 12000, 11000, 4000, 1200, 7000);
+    private static final ImmutableList<Integer> ORDER_COUNTS = ImmutableList.of(900, 3500, 26000, 4000, 1200, 7000);
 
     private static final ImmutableList<String> JOINED_VALUES = ImmutableList.of(
             "p.price",
