@@ -1,5 +1,6 @@
 package io.lockstep.controller;
 
+import io.lockstep.protocol.cluster.ViewBacklog;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -210,6 +211,10 @@ final class ControllerCluster {
 
     ClusterMetadata getMetadata() {
         return members.firstEntry().getValue().view().metadata();
+    }
+
+    ViewBacklog getViewBacklog() {
+        return members.firstEntry().getValue().view().viewBacklog();
     }
 
     Cut getLatestCut() {

@@ -176,6 +176,9 @@ class SchemaChangeTest {
                 .isEqualTo(
                         getOnlyDataflow(State.BUILDING).definition().startCut().number())
                 .isLessThan(cluster.getLatestCut().number());
+        long lastCut = cluster.getLatestCut().number();
+        cluster.awaitCovered(0, cluster.write(0));
+        cluster.runUntil(() -> cluster.getViewBacklog().activeRetainedCut() >= lastCut);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.lockstep.projector;
 
+import io.lockstep.protocol.cluster.ClusterMetadata;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -303,19 +304,30 @@ final class ProjectorWorker {
     }
 
     private void requestCheckpoints() {
-        // The output of the retained cut itself is kept: for a build it is the initial content.
-        long firstNeededCut = cluster.metadata().retainedCut().number();
         long firstFeedCut = feedHistory.advanceFirstNeededCut(
-                firstNeededCut, cluster.metadata().settings().feedRetentionSeconds(), loop.nowNanos(), usableDiskBytes);
+                cluster.metadata().retainedCut().number(), cluster.metadata().settings().feedRetentionSeconds(), loop.nowNanos(), usableDiskBytes);
         intervalCount++;
         listStages()
                 .filter(stage -> !stage.hasDurableCheckpoint()
                         || (intervalCount + stage.id().dataflowId()) % INTERVALS_PER_CHECKPOINT == 0)
-                .forEach(stage -> stage.requestCheckpoint(stage.isFeedOutput() ? firstFeedCut : firstNeededCut));
+                .forEach(stage -> stage.requestCheckpoint(stage.isFeedOutput() ? firstFeedCut : findFirstNeededCut(stage.id().dataflowId())));
         listStages().forEach(StageReplica::reportSlowStep);
         services.stages().publisher().expireSubscribers();
 
         loop.schedule(FLUSH_DELAY_NANOS, this::flushCheckpoints);
+    }
+
+    /**
+     * The output of the retained cut itself is kept: for a build it is the initial content. A long build holds that cut back, but
+     * needs no output of other dataflows, which would fill the disk meanwhile.
+     */
+    private long findFirstNeededCut(long dataflowId) {
+        long activeCut = cluster.viewBacklog().activeRetainedCut();
+        ClusterMetadata metadata = cluster.metadata();
+        Dataflow dataflow = metadata.dataflows().get(dataflowId);
+        // A later cut than its activation was computed when the dataflow's consumers already counted.
+        boolean isCovered = dataflow != null && dataflow.activeFromCut() < activeCut;
+        return Math.max(metadata.retainedCut().number(), isCovered ? activeCut : 0);
     }
 
     private void measureDiskSpace() {

@@ -18,6 +18,7 @@ import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.cluster.ViewBacklog;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.StreamSubscriber;
 import io.lockstep.runtime.NodeRuntime;
@@ -269,6 +270,27 @@ final class ProjectorFixture {
     private void updateMergedCuts(UnaryOperator<MergedCuts> update) {
         dataflows.replaceAll((_, dataflow) -> dataflow.withMergedCuts(update.apply(dataflow.mergedCuts())));
         cluster.publishMetadata(createMetadata());
+    }
+
+    /** Activates a dataflow at its start cut, and announces that active ones need no cut before the latest. */
+    void releaseOutputOfActiveDataflow(long dataflowId) {
+        Dataflow built = requireNonNull(dataflows.get(dataflowId));
+        DataflowDefinition definition = built.definition();
+        dataflows.put(
+                dataflowId,
+                new Dataflow(
+                        definition,
+                        built.projectorNodeIds(),
+                        built.viewNodeIds(),
+                        definition.startCut().number(),
+                        Dataflow.NEVER));
+        cluster.publishMetadata(createMetadata());
+        long cut = cluster.latestCut().number();
+        cluster.publishViewBacklog(new ViewBacklog(cut, 0, List.of(), Map.of(), Map.of(), Map.of(), List.of(), cut));
+    }
+
+    long getStartCut(long dataflowId) {
+        return requireNonNull(dataflows.get(dataflowId)).definition().startCut().number();
     }
 
     /** Discards the shard logs and releases the projectors' output up to the latest cut. */

@@ -1,5 +1,7 @@
 package io.lockstep.projector;
 
+import java.util.TreeMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
@@ -339,6 +341,31 @@ class ProjectorHostTest {
         fixture.simulation.runFor(CHECKPOINT_DURATION);
         fixture.simulation.network().setInterceptor((_, _, message) -> message);
         fixture.assertViewsAreExact();
+    }
+
+    @Test
+    void buildRetainsOnlyItsOwnOutput() {
+        var fixture = new ProjectorFixture(7, LARGE_MEMORY_BYTES);
+        fixture.createView("SELECT id FROM a", true, 1, 1);
+        fixture.createView("SELECT id, ref FROM a", true, 1, 1);
+        for (long id = 1; id <= 3; id++) {
+            fixture.upsertRow("a", id, id, null, null);
+            fixture.publishCutAndAwaitViews();
+        }
+
+        fixture.releaseOutputOfActiveDataflow(1);
+        fixture.simulation.runFor(CHECKPOINT_DURATION);
+
+        Map<Long, Long> firstRetainedCutsBySubscription = new TreeMap<>();
+        fixture.simulation.network().setInterceptor((_, _, message) -> {
+            if (message instanceof StreamMessage.Statuses(List<StreamMessage.Status> statuses)) {
+                statuses.forEach(status -> firstRetainedCutsBySubscription.merge(
+                        status.subscriptionId(), status.firstRetainedCut(), Math::max));
+            }
+            return message;
+        });
+        fixture.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(firstRetainedCutsBySubscription.values()).containsOnly(0L, 3L);
     }
 
     @Test

@@ -80,7 +80,8 @@ class CrashLoopGuardTest {
                 Map.of((long) FATAL_INDEX_ID, ReplicaFailures.create("quarantined")),
                 Map.of(),
                 Map.of(),
-                List.of()));
+                List.of(),
+                0));
         runFor(Duration.ofMinutes(5));
 
         assertThat(crashCount).isEqualTo(previousCrashCount);

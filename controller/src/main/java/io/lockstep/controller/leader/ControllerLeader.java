@@ -298,7 +298,7 @@ public final class ControllerLeader {
 
     private void measureBacklog() {
         fanOutMonitor.measure();
-        backlogMonitor.measure();
+        backlogMonitor.measure(retention.getActiveRetainedCut());
         cutMerger.updateSpans();
         uncommitted.schedule(BACKLOG_INTERVAL_NANOS, this::measureBacklog);
     }

@@ -70,7 +70,7 @@ class WritePacerTest {
         List<ViewBacklog.Entry> entries =
                 isLagging ? List.of(new ViewBacklog.Entry(DATAFLOW_ID, -1, 2000, false, false)) : List.of();
         long timeMicros = cluster.viewBacklog().timeMicros() + 1;
-        cluster.publishViewBacklog(new ViewBacklog(0, timeMicros, entries, Map.of(), Map.of(), Map.of(), List.of()));
+        cluster.publishViewBacklog(new ViewBacklog(0, timeMicros, entries, Map.of(), Map.of(), Map.of(), List.of(), 0));
     }
 
     private static ClusterMetadata createMetadata() {

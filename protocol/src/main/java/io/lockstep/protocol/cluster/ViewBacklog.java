@@ -13,6 +13,7 @@ import java.util.Map;
  * @param fanOuts by dataflow id, the large fan-out that its view replicas have yet to apply
  * @param consumedCuts by dataflow id, a cut that some replica of each view partition has applied, if a projector asked
  * @param farBehindIds the dataflows that lag by seconds even on the nodes that are up, so that no other node need wait for them
+ * @param activeRetainedCut what the retained cut would be if no build held it back, or 0
  */
 public record ViewBacklog(
         long cutNumber,
@@ -21,8 +22,9 @@ public record ViewBacklog(
         Map<Long, SqlError> failures,
         Map<Long, FanOut> fanOuts,
         Map<Long, Long> consumedCuts,
-        List<Long> farBehindIds) {
-    public static final ViewBacklog EMPTY = new ViewBacklog(0, 0, List.of(), Map.of(), Map.of(), Map.of(), List.of());
+        List<Long> farBehindIds,
+        long activeRetainedCut) {
+    public static final ViewBacklog EMPTY = new ViewBacklog(0, 0, List.of(), Map.of(), Map.of(), Map.of(), List.of(), 0);
 
     /**
      * The slowest view partition of one dataflow, judged by its median replica.

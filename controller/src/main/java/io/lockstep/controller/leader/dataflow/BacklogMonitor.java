@@ -57,7 +57,7 @@ public final class BacklogMonitor {
         return backlog;
     }
 
-    public void measure() {
+    public void measure(long activeRetainedCut) {
         Map<Long, DataflowHealth.ViewPosition> advances = new HashMap<>();
         List<ViewBacklog.Entry> entries = new ArrayList<>();
         List<Long> farBehindIds = new ArrayList<>();
@@ -93,7 +93,8 @@ public final class BacklogMonitor {
                 collectFailures(),
                 fanOuts.getFanOuts(),
                 fanOuts.getConsumedCuts(),
-                farBehindIds);
+                farBehindIds,
+                activeRetainedCut);
     }
 
     /** A dataflow that waits for a recovering projector does not count, because that recovery will end its lag. */

@@ -26,12 +26,18 @@ public final class RetentionPolicy {
     private final CutChain committedCuts;
     private final NodeTracker nodes;
     private long nextSampleNanos;
+    private long activeRetainedCut;
 
     public RetentionPolicy(UncommittedState uncommitted, CutChain committedCuts, NodeTracker nodes) {
         this.uncommitted = uncommitted;
         this.committedCuts = committedCuts;
         this.nodes = nodes;
         this.nextSampleNanos = uncommitted.loop().nowNanos();
+    }
+
+    /** Returns the oldest cut that the consumers of the dataflows that are not being built need. */
+    public long getActiveRetainedCut() {
+        return activeRetainedCut;
     }
 
     public void advanceRetainedCut() {
@@ -46,6 +52,7 @@ public final class RetentionPolicy {
         while (sampledCutNumbers.size() > retainedSampleCount) {
             number = sampledCutNumbers.removeFirst();
         }
+        long buildCut = Long.MAX_VALUE;
         for (Dataflow dataflow : metadata.dataflows().values()) {
             if (dataflow.definition().restoreTarget() != null) {
                 // The restored replicas continue their own stream from there.
@@ -54,9 +61,16 @@ public final class RetentionPolicy {
             long projectorCut = findOldestCheckpoint(dataflow, Role.PROJECTOR);
             // Without any projector the view replicas cannot advance, however long the rebuilds fail.
             if (projectorCut != Long.MAX_VALUE) {
-                number = Longs.min(number, projectorCut, findOldestCheckpoint(dataflow, Role.VIEW));
+                long neededCut = Math.min(projectorCut, findOldestCheckpoint(dataflow, Role.VIEW));
+                if (dataflow.state() == Dataflow.State.BUILDING) {
+                    buildCut = Math.min(buildCut, neededCut);
+                } else {
+                    number = Math.min(number, neededCut);
+                }
             }
         }
+        activeRetainedCut = number;
+        number = Math.min(number, buildCut);
         Cut cut = number > metadata.retainedCut().number() ? committedCuts.findCut(number) : null;
         if (cut != null) {
             uncommitted.metadata().setRetainedCut(cut);
