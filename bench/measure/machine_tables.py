@@ -21,6 +21,11 @@ OTHER_TIMERS = {
     "admission, if a write waits": "gateway_admission_wait_latency",
 }
 PEAKS = {"highest view lag": "view_lag_seconds", "highest loop delay": "loop_delay_seconds"}
+SIZES = {
+    "Disk in use": "disk_used_bytes",
+    "Cached view blocks": "view_memory_used_bytes",
+    "Cached projector state": "projector_cache_bytes",
+}
 
 # The least CPU time of a page read with its share of the writes, and of one order in a long job. See docs/measuring.md.
 LEAST_MICROS_PER_READ = 4.4
@@ -140,6 +145,17 @@ def print_activity(periods: list[Period], servers: list[Recording]) -> None:
             | {label: format_number(total[name]) for label, name in COUNTERS.items()}
         )
     print_columns("Per second, on all servers", periods, columns)
+
+
+def print_sizes(periods: list[Period], servers: list[Recording]) -> None:
+    columns = [
+        {
+            label: format_spread({host.name: host.find_peak(gauge, start_time, end_time) / 1e9 for host in servers})
+            for label, gauge in SIZES.items()
+        }
+        for _, start_time, end_time in periods
+    ]
+    print_columns("Peak GB per server, as median; 90%; largest", periods, columns)
 
 
 def compute_finish_seconds(host: Recording, start_time: float, end_time: float) -> float:

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from machine_tables import print_activity, print_cores, print_long_jobs, print_stages
+from machine_tables import print_activity, print_cores, print_long_jobs, print_sizes, print_stages
 from recordings import Event, Recording, read_recordings
 from sampler import INTERVAL_SECONDS
 from schedule import Schedule, Step, parse_schedule
@@ -170,6 +170,7 @@ def print_report(directories: list[Path], launcher: Path, prints_all_windows: bo
     print_cores(periods + [period for period in job_periods if period[2] - period[1] >= INTERVAL_SECONDS], servers)
     print_activity(periods, servers)
     print_long_jobs(jobs, servers, schedule)
+    print_sizes(periods + job_periods, servers)
     for traffic in traffics:
         if prints_all_windows or traffic.step.faults or traffic.step.slow_seconds:
             print_windows(traffic, servers)

@@ -82,7 +82,9 @@ class Node:
     def read_counters(self) -> tuple[int | None, Counters]:
         if self.process.poll() is not None:
             return None, {}
-        return self.process.pid, self.host.fetch_metrics() | {"stalled_seconds": self.stalled_seconds}
+        disk_bytes = shutil.disk_usage(self.data_directory.parent).used
+        own_counters = {"stalled_seconds": self.stalled_seconds, "disk_used_bytes": disk_bytes}
+        return self.process.pid, self.host.fetch_metrics() | own_counters
 
     def pause_process(self, seconds: float) -> None:
         """Pauses may overlap."""

@@ -1,6 +1,5 @@
 package io.lockstep.controller;
 
-import io.lockstep.protocol.cluster.ViewBacklog;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +22,7 @@ import io.lockstep.protocol.cluster.ProjectorUsage;
 import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.cluster.ViewBacklog;
 import io.lockstep.protocol.view.ReplicaId;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.replication.ReplicationOptions;

@@ -1,6 +1,5 @@
 package io.lockstep.projector;
 
-import io.lockstep.protocol.cluster.ClusterMetadata;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -17,6 +16,7 @@ import io.lockstep.projector.state.StateCache;
 import io.lockstep.projector.state.StoreUpdate;
 import io.lockstep.projector.state.StoreWriter;
 import io.lockstep.protocol.StuckTaskErrors;
+import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
@@ -310,7 +310,10 @@ final class ProjectorWorker {
         listStages()
                 .filter(stage -> !stage.hasDurableCheckpoint()
                         || (intervalCount + stage.id().dataflowId()) % INTERVALS_PER_CHECKPOINT == 0)
-                .forEach(stage -> stage.requestCheckpoint(stage.isFeedOutput() ? firstFeedCut : findFirstNeededCut(stage.id().dataflowId())));
+                .forEach(stage -> stage.requestCheckpoint(
+                        stage.isFeedOutput()
+                                ? firstFeedCut
+                                : findFirstNeededCut(stage.id().dataflowId())));
         listStages().forEach(StageReplica::reportSlowStep);
         services.stages().publisher().expireSubscribers();
 

@@ -1,7 +1,5 @@
 package io.lockstep.projector;
 
-import java.util.TreeMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
@@ -17,7 +15,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -365,7 +365,8 @@ class ProjectorHostTest {
             return message;
         });
         fixture.simulation.runFor(Duration.ofSeconds(5));
-        assertThat(firstRetainedCutsBySubscription.values()).containsOnly(0L, 3L);
+        long startCut = fixture.getStartCut(2);
+        assertThat(firstRetainedCutsBySubscription.values()).containsOnly(startCut, startCut + 3);
     }
 
     @Test

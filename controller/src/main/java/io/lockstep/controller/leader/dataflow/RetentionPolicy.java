@@ -2,7 +2,6 @@ package io.lockstep.controller.leader.dataflow;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.primitives.Longs;
 import io.lockstep.controller.leader.state.NodeTracker;
 import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.state.CutChain;

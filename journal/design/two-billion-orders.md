@@ -1,0 +1,55 @@
+# Planning for two billion orders
+
+[Sizing](../../docs/sizing.md#two-billion-orders-computed) has the resulting budget. This file has its measurements, and what computing it revealed.
+
+## The question for the first run
+
+Do 48 machines of eight cores hold the limits with 2 billion orders and 30 million products, when only the heads of the histories fit in memory? One machine cannot answer that, because its page cache and its disk
+are far larger per order, and because 30 million products change the miss rates of three caches at once.
+
+## Measurements
+
+One node of 6g on four cores of a machine that was oversubscribed several times, so only the sizes count. Each is one run.
+
+| Bytes per order, one copy | 24.3 million orders, one partition | 5.06 million, 24 view and 16 projector partitions |
+| --- | --- | --- |
+| Tables: at the end; peak | 37; 61 | 34; 34 |
+| View blocks, with up to 40% unused: at the end; peak | 56; 63 | 79; 79 |
+| Projector files: peak; after the release of the load's output | 61; 10 | 232; 100 |
+| All files: at the end; peak; written | 115; 195; 592 | 367; 379; 867 |
+| Temporary files of `verify` | 105 | |
+| Rebuilding `order_history`: view files; projector files | | 33; 38 |
+
+The second column has 16 projector partitions for little data, so its segments of output are small, and RocksDB keeps them in table files until its own compactions. That does not grow with the data.
+With the generator's Zipf law, a partition of 8, 16, 24 or 32 references 29.2, 26.1, 23.0 or 20.4 of the 30 million products.
+
+The first column gives 3 x 37 + 3 x 56 + 2 x 10 = 299 bytes per order for all copies, without the Raft logs, whose size does not follow the data. With 24 partitions the repeated product rows make it 368, or 289 with two replicas. It was 880.
+
+## What the budget revealed
+
+| Finding | Change |
+| --- | --- |
+| A build held the retained cut, so every stage of every other dataflow kept up to 2 GiB. With all partitions of an index on one pair, that is about 11 GB on one machine after 15 minutes at the full load (computed) | The controller also announces the cut that the active dataflows need |
+| The load of 24 million orders ran 150 s ahead of its views. Their memory was full of unwritten blocks, they stopped for 15 to 30 s per checkpoint, and after 5 s the controller took them for failed and stopped pacing | Bulk writes wait for 30 s. A checkpoint syncs once per mebibyte of compressed blocks, which is a third as often. The load was not repeated |
+| A restart loaded spines until the memory was full, and no lookups, although a page needs twenty buckets and one chunk | All lookups load first |
+| The last quarter of a `verify` of 303 million orders was one replica's check of its storage, in one chain of requests | Its five phases run concurrently. Not measured |
+
+## Pages with only the heads in memory
+
+The first node above had 1.4 GB for 3.5 GB of views, of which the heads and lookups are about 1.3. We dropped its block files from the page cache once a second, and sent 18,700 reads/s and 1,400 writes/s in runs of 35 s, each with other keys.
+
+| Run | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| Reads that needed the disk | 36% | 17% | 11% | 8% | 7% |
+| History p99, ms | 342 | 228 | 5.8 | 84 | 49 |
+
+The misses are still falling, because each run reads fewer histories than there are customers. The latencies say little: the machine's load average was about 200, and writes were as slow. Two runs that repeated the keys of the first held all limits, which proves nothing.
+
+## What is not done
+
+- **Random insertions into an index that exceeds memory** cost a read and a write of one chunk each, on one checkpoint thread per replica. That slows a load or a build of `seller_dashboard`, but not of `order_history`, whose rows
+  arrive by customer. The remedy is to sort the backlog on disk and merge it in key order.
+- **A projector keeps the whole output of a build** until every replica has stored it, because a stage has no checkpoint within a cut. That is the largest item of a rebuild.
+- **Retention still follows memory.** A node keeps 16 bytes of log per byte of its index memory, about 18 GB here, and the controller 64 MiB of cuts, about 40 minutes. Neither limits this run unless the rebuild is very slow. No job depends on the 60-minute pin
+  of a transaction any more.
+- **Product rows are repeated in every partition.** They are half of the views' disk and a third of the memory that pages need.
