@@ -107,6 +107,11 @@ final class ReplicaCheck {
                                 replica, definition.plan().types().size(), cut, bucketCount, isBackground),
                         count -> rowCount = count,
                         outcome -> {
+                            if (outcome instanceof AuditMessage.ReplicaDamaged(String damage, SqlError scanError)) {
+                                storageDifference = damage;
+                                createErrorHandler(onDone).accept(scanError);
+                                return;
+                            }
                             var result = (AuditMessage.ReplicaChecked) outcome;
                             digests = RowDigests.createEmpty(bucketCount);
                             digests.addEncoded(result.digests());

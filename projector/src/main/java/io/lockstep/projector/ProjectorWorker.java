@@ -305,7 +305,10 @@ final class ProjectorWorker {
 
     private void requestCheckpoints() {
         long firstFeedCut = feedHistory.advanceFirstNeededCut(
-                cluster.metadata().retainedCut().number(), cluster.metadata().settings().feedRetentionSeconds(), loop.nowNanos(), usableDiskBytes);
+                cluster.metadata().retainedCut().number(),
+                cluster.metadata().settings().feedRetentionSeconds(),
+                loop.nowNanos(),
+                usableDiskBytes);
         intervalCount++;
         listStages()
                 .filter(stage -> !stage.hasDurableCheckpoint()

@@ -60,7 +60,10 @@ final class ReplicaJob implements RunningJob {
     }
 
     private void checkReplica(int rangeCount) {
-        Consumer<SqlError> onError = error -> finish(new AuditMessage.Failed(error));
+        Consumer<SqlError> onError = error -> finish(
+                storageDifference == null
+                        ? new AuditMessage.Failed(error)
+                        : new AuditMessage.ReplicaDamaged(storageDifference, error));
         steps.add(context.replicas()
                 .computeDigests(
                         job.replica(),

@@ -49,6 +49,9 @@ public sealed interface AuditMessage extends Message {
     /** The outcome of {@link AuditJob.CheckReplica}. {@code digests} are encoded {@link RowDigests}. */
     record ReplicaChecked(byte[] digests, @Nullable String storageDifference, long rowCount) implements AuditMessage {}
 
+    /** The outcome of {@link AuditJob.CheckReplica} if the replica has discarded its state, and so ended the scan of its rows. */
+    record ReplicaDamaged(String storageDifference, SqlError scanError) implements AuditMessage {}
+
     /** The outcome of {@link AuditJob.RunFragments}: a {@link Stored}, {@link Digested} or {@link Failed} for each fragment. */
     record FragmentsFinished(List<AuditMessage> results, long rowCount) implements AuditMessage {}
 

@@ -24,7 +24,8 @@ public record ViewBacklog(
         Map<Long, Long> consumedCuts,
         List<Long> farBehindIds,
         long activeRetainedCut) {
-    public static final ViewBacklog EMPTY = new ViewBacklog(0, 0, List.of(), Map.of(), Map.of(), Map.of(), List.of(), 0);
+    public static final ViewBacklog EMPTY =
+            new ViewBacklog(0, 0, List.of(), Map.of(), Map.of(), Map.of(), List.of(), 0);
 
     /**
      * The slowest view partition of one dataflow, judged by its median replica.

@@ -8,6 +8,7 @@ import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.Codec;
+import io.lockstep.simulation.SimulatedDisk;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.storage.StateStore;
 import io.lockstep.testing.StoredText;
@@ -76,6 +77,29 @@ class AuditSimulationTest {
         startNodes();
 
         assertFoundAndRepaired(fault, List.of("7,original"));
+    }
+
+    /** The replica discards its state at once, which also ends the scan of its rows. */
+    @Test
+    void recordsAnUnreadableBlockThatItFindsDuringALongScan() {
+        executeSql("INSERT INTO rules VALUES (1, 1, '')");
+        executeSql(INSERT_ITEM);
+        cluster.executeSql(
+                0,
+                "SET lockstep.atomicity = 'per_key'",
+                "INSERT INTO items SELECT -n, 0, '' FROM generate_series(1, 120000) n");
+        forceViewCheckpoint();
+        simulation.runFor(CHECKPOINT_DELAY);
+        SimulatedDisk disk = simulation.node(2).disk();
+        String directory = "views/" + disk.list("views").getFirst();
+        disk.list(directory).stream()
+                .filter(name -> name.startsWith("blocks-"))
+                .forEach(name -> disk.corruptByte(directory + "/" + name, 0));
+
+        simulation.runFor(Duration.ofSeconds(45));
+
+        assertThat(executeSql(READ_FINDINGS)).singleElement().asString().contains("node 2", "is corrupt at offset 0");
+        assertRepaired(List.of("7,original"));
     }
 
     @ParameterizedTest

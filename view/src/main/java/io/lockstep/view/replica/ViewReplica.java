@@ -238,11 +238,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     public void verifyStorage(ViewMessage.VerifyStorage.Phase phase, long position, Consumer<Message> responder) {
         ReplicaWriter running = requireNonNull(findWriter());
         var verification = new StorageVerification(
-                context,
-                store,
-                running,
-                responder,
-                cause -> responder.accept(handleVerificationFailure(running, cause)));
+                context, store, running, responder, cause -> onVerificationFailure(running, cause, responder));
         running.getTasks().runWithTables(() -> verification.verifySlice(phase, position));
     }
 
@@ -256,15 +252,18 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                         new ViewMessage.SplitKeys(tables.getSpine().findSplitKeys(rangeCount))));
     }
 
-    private Message handleVerificationFailure(ReplicaWriter verified, Exception cause) {
+    private void onVerificationFailure(ReplicaWriter verified, Exception cause, Consumer<Message> responder) {
         if (!verified.equals(findWriter())) {
-            return new ViewMessage.Declined(ViewMessage.Reason.UNAVAILABLE); // Its files were deleted meanwhile.
+            // Its files were deleted meanwhile.
+            responder.accept(new ViewMessage.Declined(ViewMessage.Reason.UNAVAILABLE));
+            return;
         }
-        onCorruption(cause);
-        return new ViewMessage.StorageVerified(
+        // The audit must learn the cause before its other reads of this replica fail.
+        responder.accept(new ViewMessage.StorageVerified(
                 false,
                 0,
-                "its storage cannot be read: " + ReplicaFailures.convert(cause).message());
+                "its storage cannot be read: " + ReplicaFailures.convert(cause).message()));
+        onCorruption(cause);
     }
 
     /** Stops serving at once, and replaces the state with a sibling's. */
