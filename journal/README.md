@@ -44,6 +44,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Admission against logged dependencies](design/admission.md)
 - [Parent keys on every shard lane](design/parent-keys.md)
 - [Atomic commit across shards](design/atomic-commit.md)
+- [Unique indexes and referential actions across shards](design/global-constraints.md)
 - [Pacing bulk writes on view lag](design/bulk-writes.md): **superseded** by [backpressure](design/backpressure.md)
 - [Bulk load, and data larger than memory](design/bulk-load.md)
 - [A change of a shard key cannot be atomic](design/key-move-atomicity.md)

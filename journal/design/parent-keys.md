@@ -33,11 +33,7 @@ Twelve machines of four cores and 2 million products, alternating every 10 s ([m
 
 30 million products have not been measured. By estimate, 48 cold lanes then scan for several minutes on about eight cores in all. If that matters, let a leader keep its encoded pages, since all lanes ask for the same ones.
 
-## When parents become deletable
+## Deleted parents
 
-Today a key is valid for one revision of the referencing table, because its parent refuses deletions. Nothing below is built.
-
-1. A deletion fences its key on every shard. When a leader applies the fence, it clears that key's bit in its lane's set, for each referencing table. The other keys stay, so a deletion causes no reload.
-2. The lane counts an epoch, which grows when a fence begins or ends. A check and a page note it when they are sent, and add their keys only if it is unchanged and the key has no fence. A page that fails this is requested again.
-3. A child is appended only after its keys have been checked against the fences and the set again, because an open transaction may have checked them earlier.
-4. A set outlives leaderships, and a lane that leads nothing sees no fence. So followers must clear bits too, and a lane that installs a snapshot, or whose replicas all lag, must empty its set before it leads.
+[Global constraints](global-constraints.md) describes how a deletion removes its keys from these sets. It follows the design that stood here, except that a fence waits for the open children
+instead of failing them at their commit.
