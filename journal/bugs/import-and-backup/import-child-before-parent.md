@@ -11,8 +11,8 @@ failed with `23503`, and so did every attempt to resume a small one.
 
 **Cost.** The chunks of these tables have other bounds than before. A journal of an earlier release may then be refused, by the check that all finished rows exist.
 
-**Still open.** A parent in a later chunk would need the file sorted, or rows carried between chunks, which the journal cannot record. A cycle would need one statement
-for its rows. Neither was tried.
+**Replaced** once transactions were atomic. A pass over the file finds each parent that follows its child, no chunk ends between the two, and a chunk is one statement and one
+transaction, also when it is resumed. That covers cycles, and made the sorting and the division at references unnecessary.
 
-**Tests.** In `ImportIT`, `loadsChildrenBeforeTheirParentsInSeveralChunks` and `skipExistingLoadsAChildBeforeItsParent`. The latter's cycle, and
-`loadsAChildWhoseParentIsInALaterChunk`, are expected to fail.
+**Tests.** In `ImportIT`, `loadsChildrenBeforeTheirParentsInSeveralChunks` and `skipExistingLoadsAChildBeforeItsParent`. For the replacement, `loadsAChildWhoseParentIsInALaterChunk` and
+`loadsCyclesAcrossShardKeyValues`.

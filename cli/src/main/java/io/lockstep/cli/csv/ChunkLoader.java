@@ -2,44 +2,42 @@ package io.lockstep.cli.csv;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterators;
-import com.google.common.collect.PeekingIterator;
+import com.google.common.collect.Lists;
 import io.lockstep.cli.transfer.Database;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.type.TextFormat;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.sql.Types;
+import java.sql.Statement;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
+import org.postgresql.PGConnection;
 import org.postgresql.util.PSQLException;
 
 /** The second pass of an import: writes chunks of validated rows. Thread-safe. */
 final class ChunkLoader {
-    private static final int CHUNK_CHARACTERS = 2 << 20;
-
-    /** Consecutive rows. The same file always gives the same chunks. */
-    record Chunk(int index, List<CsvFile.Row> rows) {}
+    private static final int INSERT_ROW_COUNT = 4096;
 
     private final Table table;
     private final List<Integer> columns;
     private final RowConverter converter;
     private final ImportJournal journal;
     private final boolean skipsExistingRows;
+    private final boolean hasSelfReferences;
     private final AtomicLong insertedRowCount = new AtomicLong();
 
-    ChunkLoader(ColumnMapping mapping, RowConverter converter, ImportJournal journal, boolean skipsExistingRows) {
+    ChunkLoader(
+            ColumnMapping mapping,
+            RowConverter converter,
+            ImportJournal journal,
+            boolean skipsExistingRows,
+            boolean hasSelfReferences) {
+        this.hasSelfReferences = hasSelfReferences;
         this.skipsExistingRows = skipsExistingRows;
         this.table = mapping.table();
         this.columns = mapping.listColumns();
@@ -47,35 +45,11 @@ final class ChunkLoader {
         this.journal = journal;
     }
 
-    static Iterator<Chunk> splitIntoChunks(Iterator<CsvFile.Row> source, Table table, RowConverter converter) {
-        PeekingIterator<CsvFile.Row> rows = Iterators.peekingIterator(source);
-        SelfReferences references = SelfReferences.fromTable(table);
-        return IntStream.iterate(0, _ -> rows.hasNext(), index -> index + 1)
-                .mapToObj(index -> readChunk(index, rows, references, converter))
-                .iterator();
-    }
-
-    private static Chunk readChunk(
-            int index, PeekingIterator<CsvFile.Row> source, SelfReferences references, RowConverter converter) {
-        List<CsvFile.Row> rows = new ArrayList<>();
-        for (long characterCount = 0; characterCount < 2 * CHUNK_CHARACTERS && source.hasNext(); ) {
-            if (characterCount >= CHUNK_CHARACTERS
-                    && !references.mayReferenceEachOther(rows.getLast(), requireNonNull(source.peek()), converter)) {
-                break;
-            }
-            rows.add(source.next());
-            for (String field : rows.getLast().fields()) {
-                characterCount += field == null ? 1 : field.length() + 1;
-            }
-        }
-        return new Chunk(index, rows);
-    }
-
     long getInsertedRowCount() {
         return insertedRowCount.get();
     }
 
-    void load(Database database, Chunk chunk) throws IOException, SQLException {
+    void load(Database database, Chunks.Chunk chunk) throws IOException, SQLException {
         if (journal.wasFinished(chunk.index())) {
             return;
         }
@@ -87,17 +61,22 @@ final class ChunkLoader {
                 "cannot resume: the file lacks the primary key, so it is unknown which of %s were imported",
                 lines);
         journal.markStarted(chunk.index());
-        boolean hasWritten = false;
+        boolean insertsMissingRows = wasInterrupted || skipsExistingRows;
         try {
-            for (List<CsvFile.Row> rows : SelfReferences.fromTable(table).splitAtReferences(chunk.rows(), converter)) {
-                insertedRowCount.addAndGet(
-                        wasInterrupted || skipsExistingRows
-                                ? insertMissingRows(database, rows)
-                                : copyRows(database, rows));
-                hasWritten = true;
+            if (hasSelfReferences) {
+                database.execute("SET lockstep.atomicity = 'transaction'");
+            }
+            if (insertsMissingRows) {
+                // References between the rows of one statement are checked after all of them.
+                for (List<CsvFile.Row> rows : Lists.partition(
+                        chunk.rows(), hasSelfReferences ? chunk.rows().size() : INSERT_ROW_COUNT)) {
+                    insertedRowCount.addAndGet(insertMissingRows(database, rows));
+                }
+            } else {
+                insertedRowCount.addAndGet(copyRows(database, chunk.rows()));
             }
         } catch (SQLException e) {
-            boolean mayHaveWritten = hasWritten || mayHaveWritten(e);
+            boolean mayHaveWritten = insertsMissingRows || mayHaveWritten(e);
             if (!mayHaveWritten) {
                 journal.markAborted(chunk.index());
             }
@@ -142,30 +121,27 @@ final class ChunkLoader {
     }
 
     private long insertMissingRows(Database database, List<CsvFile.Row> rows) throws SQLException {
-        String sql = "INSERT INTO %s OVERRIDING SYSTEM VALUE VALUES %s ON CONFLICT %s DO NOTHING"
-                .formatted(
-                        Database.formatTarget(table, columns),
-                        formatPlaceholders(),
-                        Database.formatColumns(table, table.primaryKey()));
-        try (PreparedStatement insert = database.connection().prepareStatement(sql)) {
-            for (CsvFile.Row row : SelfReferences.fromTable(table).sortParentsFirst(rows, converter)) {
-                bindValues(insert, row);
-                insert.addBatch();
+        PGConnection connection = database.connection().unwrap(PGConnection.class);
+        StringJoiner tuples = new StringJoiner(",");
+        for (CsvFile.Row row : rows) {
+            Object[] values = converter.convert(row);
+            StringJoiner tuple = new StringJoiner(",", "(", ")");
+            for (int column : columns) {
+                tuple.add(
+                        values[column] == null
+                                ? "NULL"
+                                : "'" + connection.escapeLiteral(formatValue(values, column)) + "'");
             }
-            return Arrays.stream(insert.executeBatch()).sum();
+            tuples.add(tuple.toString());
         }
-    }
-
-    private void bindValues(PreparedStatement statement, CsvFile.Row row) throws SQLException {
-        Object[] values = converter.convert(row);
-        for (int index = 0; index < columns.size(); index++) {
-            int column = columns.get(index);
-            statement.setObject(index + 1, values[column] == null ? null : formatValue(values, column), Types.OTHER);
+        try (Statement insert = database.connection().createStatement()) {
+            return insert.executeLargeUpdate(
+                    "INSERT INTO %s OVERRIDING SYSTEM VALUE VALUES %s ON CONFLICT %s DO NOTHING"
+                            .formatted(
+                                    Database.formatTarget(table, columns),
+                                    tuples,
+                                    Database.formatColumns(table, table.primaryKey())));
         }
-    }
-
-    private String formatPlaceholders() {
-        return "(" + String.join(", ", Collections.nCopies(columns.size(), "?")) + ")";
     }
 
     private String formatValue(Object[] values, int column) {

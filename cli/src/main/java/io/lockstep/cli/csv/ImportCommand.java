@@ -180,17 +180,19 @@ public final class ImportCommand implements Callable<Integer> {
                 journalPath != null ? journalPath : Path.of(path + ".import-journal"),
                 computeIdentity(mapping.table()),
                 formatReadingOptions());
+        Chunks chunks = new Chunks(file, mapping.table(), converter);
         try (Database database = Database.connect(target.parseUrl(), 0)) {
-            new ResumeCheck(file, mapping, converter, journal).checkFinishedRows(database);
+            new ResumeCheck(file, mapping, converter, journal, chunks).checkFinishedRows(database);
         }
-        ChunkLoader loader = new ChunkLoader(mapping, converter, journal, skipsExistingRows);
+        ChunkLoader loader =
+                new ChunkLoader(mapping, converter, journal, skipsExistingRows, chunks.hasSelfReferences());
         try (Stream<CsvFile.Row> rows = file.readDataRows();
                 RowProgress progress = new RowProgress("Importing", rowCount)) {
             ParallelLoader.loadAll(
                     target.parseUrl(),
                     // A row may reference one of the previous chunk.
-                    SelfReferences.fromTable(mapping.table()).foreignKeys().isEmpty() ? connectionCount : 1,
-                    ChunkLoader.splitIntoChunks(rows.iterator(), mapping.table(), converter),
+                    chunks.hasSelfReferences() ? 1 : connectionCount,
+                    chunks.splitRows(rows),
                     (database, chunk) -> {
                         loader.load(database, chunk);
                         progress.advance(chunk.rows().size());

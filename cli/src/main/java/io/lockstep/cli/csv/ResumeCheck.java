@@ -32,13 +32,15 @@ final class ResumeCheck {
     private final Table table;
     private final RowConverter converter;
     private final ImportJournal journal;
+    private final Chunks chunks;
 
     /** Those that identify a row of the file: all of them, if the table generates a part of the key. */
     private final List<Integer> columns;
 
     private final Long2IntOpenHashMap missingCountsByHash = new Long2IntOpenHashMap();
 
-    ResumeCheck(CsvFile file, ColumnMapping mapping, RowConverter converter, ImportJournal journal) {
+    ResumeCheck(CsvFile file, ColumnMapping mapping, RowConverter converter, ImportJournal journal, Chunks chunks) {
+        this.chunks = chunks;
         this.file = file;
         this.table = mapping.table();
         this.converter = converter;
@@ -65,7 +67,7 @@ final class ResumeCheck {
 
     private void forEachFinishedRow(Consumer<CsvFile.Row> action) throws IOException {
         try (Stream<CsvFile.Row> rows = file.readDataRows()) {
-            Streams.stream(ChunkLoader.splitIntoChunks(rows.iterator(), table, converter))
+            Streams.stream(chunks.splitRows(rows))
                     .filter(chunk -> journal.wasFinished(chunk.index()))
                     .forEach(chunk -> chunk.rows().forEach(action));
         }

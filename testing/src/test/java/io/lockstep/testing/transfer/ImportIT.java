@@ -2,7 +2,6 @@ package io.lockstep.testing.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lockstep.testing.KnownBug;
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.TestCluster;
 import java.io.IOException;
@@ -14,16 +13,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportIT {
     private static TestCluster cluster;
-
-    @RegisterExtension
-    final KnownBug knownBug = new KnownBug();
 
     @TempDir
     Path directory;
@@ -256,9 +251,6 @@ class ImportIT {
                         "import", "--url", cluster.getUrl(0), "--skip-existing", table, file.toString())
                 .output();
 
-        if (isCycle) {
-            knownBug.expectFailure("violates foreign key");
-        }
         assertThat(output).contains("Imported 3 rows");
     }
 
@@ -270,8 +262,24 @@ class ImportIT {
                 "post,id,parent,body\n1,1,2,x\n2,1,," + "x".repeat(3 << 20) + "\n1,2,,x\n");
         String output = runImport("distant_comments", file).output();
 
-        knownBug.expectFailure("violates foreign key");
         assertThat(output).contains("Imported 3 rows");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void loadsCyclesAcrossShardKeyValues(boolean skipsExisting) throws IOException, SQLException {
+        String table = "cycles_" + skipsExisting;
+        cluster.execute(
+                "CREATE TABLE " + table + " (id int PRIMARY KEY, next bigint REFERENCES " + table + ", note text)");
+        String content = IntStream.range(0, 50_000)
+                .mapToObj(id -> id + "," + (id / 25_000 * 25_000 + (id + 1) % 25_000) + ",it's {fn x} \\ ?")
+                .collect(Collectors.joining("\n", "id,next,note\n", ""));
+        Path file = Files.writeString(directory.resolve(table + ".csv"), content);
+        String option = skipsExisting ? "--skip-existing" : "--jobs=4";
+
+        assertThat(Commands.runLockstep("import", "--url", cluster.getUrl(0), option, table, file.toString())
+                        .output())
+                .contains("Imported 50000 rows");
     }
 
     private static void createCommentTable(String name) throws SQLException {
