@@ -39,3 +39,13 @@ Three nodes of 1g with eight loops each, all on one core of a busy machine. The 
 | After | 0 of 4 | 0 of 4 | 14.4, 15.5, 14.0, 16.4 |
 
 `BlockedLoopSimulationTest.transactionOutlastsABlockedLeaderOnlyIfItsLoopIsReportedAsBusy` and `LoopWatchdogTest` test the two halves.
+
+## Deleted rows
+
+A read's budget counted only the rows that it saw. RocksDB now gives up after 512 deleted keys in a row, and deletions in the unwritten changes charge the work meter, so the read moves to another thread. Behind 1.8 million deleted
+rows a read took 1 s, while `SELECT 1` on the node's only loop took at most 4 ms.
+
+## What still blocks a loop
+
+Proposing 900,000 rows takes 180 to 290 ms: 36% to encode them, 32% for the hash index of the unwritten changes, and 30% for the key filter and the row cache. The last part could become an invalidation. The others need the
+entry and its index to be built off the loop, and added as a segment of their own. A new leader also indexes all its unwritten changes in one task.

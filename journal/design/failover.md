@@ -27,7 +27,7 @@ leader when the metadata names it, instead of after their 1 s timeout.
 A shard without a leader held each of its requests for 10 s, so it soon occupied every connection of a pool. After the first such timeout, an event loop now fails that shard's
 unsent requests in 0.1 s. The first 10 s remain, because a shorter wait would turn the restart of a majority into errors.
 
-**Not unified:** `Upstream`, `LeaseTracker` and `ChangeSubscription` still keep their own timeouts, which measure the age of information or the progress of one stream. The
+**Not unified then** (see [the health model](health-model.md)): `Upstream`, `LeaseTracker` and `ChangeSubscription` still keep their own timeouts, which measure the age of information or the progress of one stream. The
 controller does not use a refusal to mark a node `down`: that would restart builds for a process that returns in 2 s, and nothing waits for it.
 
 ## Stalled disks

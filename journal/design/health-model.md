@@ -38,3 +38,66 @@ one component's timeout with the others: reads already hedge after 3 ms, and a s
 The share is averaged over eight windows of 100 ms. A window counts once however long it lasted, so a single pause moves nothing. The controller checks it every 100 ms instead of 500.
 
 A node's limit is steeper than its speed. Replication and view maintenance stay when leaderships and reads leave, and we count them as half of the work. So a node at half of the median speed can carry nothing more.
+
+In a node's first minute, stalls count only above 500 writes per second: a new process has more collector pauses, and they moved leaderships on an idle cluster.
+
+## What 24 machines added
+
+A run before these changes showed what the event loop delay misses. One machine had 61% steal and commits of 196 ms, against 10 elsewhere. Its loop delay was 0.3 to 7 ms, and it regained a share, because its
+packets queued in the machine's network tunnel, in front of the process. Routed reads also kept going to such machines, at 300 ms each.
+
+| Change | Why |
+| --- | --- |
+| The kernel's steal time counts where it exceeds the probe's result | We could not check that a hypervisor delays a CPU that wakes from idle as much as a busy one |
+| `LinkDelayProbe` measures the round trip to three peers, and takes the first response, less the shortest ever | A slow peer and mere distance do not count. Commit latency would disappear with the leaderships, and includes the followers |
+| It pings one peer five times a second while the delay is under 5 ms | Three peers ten times a second raised a node's messages from 94 to 214 per second in `ThousandNodeTest` |
+| An unclear sample subtracts from the healthy time, instead of resetting it. Steps after the first take 3 s | With samples every 100 ms, noise alone kept a recovered node below its share. Recovery takes 17 s instead of 32 |
+| The JDBC driver and the benchmark count a `slow` node as taking 100 ms | Their own estimate decays in half a second, so they kept probing with enough reads to set the p99. Excluding the node would overload a last healthy replica |
+| A busy JDBC client fetches the leaders every 0.5 s | It sent writes through the slow machine for 5 s more. The benchmark's default stays, and `--route-refresh-ms` changes it |
+
+We first took adjacent ids for neighbours on one host, and proposed other zones. Their steal was uncorrelated: with a quarter of the machines slow, one trio in six has two slow members by chance.
+**No choice of leaders helps such a trio's commits**, beyond relieving its slow members of all other work.
+
+## Measurements
+
+Six nodes of two cores served 100,000 operations per second, and one at a time was stalled for half of the time, for 15 s each. The baseline is the same commit without the stall limit, the link rule and the
+two client changes. Three runs each alternated on a 32-core virtual machine, whose other half ran an overload test.
+
+| | Baseline | With these changes |
+| --- | --- | --- |
+| From the fault to a share of 50%, s | 0.7, 1.6; 1.2, 1.4; 1.3, 1.6 | Already, 0.6; 0.7, 0.7; 0.7, 0.7 |
+| To zero, s | 4.2, 5.5; 2.6, 5.4; 2.4, 5.7 | 1.4, 2.9; 1.8, 2.9; 3.4, 2.8 |
+| Token read p99 of the median 2 s window, ms | 24; 24; 24 | 13; **45**; 11 |
+| Write p99 of the whole step, ms | 24; 25; 37 | **40; 62**; 14 |
+| Order history p99, ms | 5; 11; 98 | 19; 26; 4 |
+
+Detection is twice as fast, and token reads improve when the run is quiet. **The p99 of the whole step did not improve reliably.** Two runs with the changes, and one without, had spikes of 50 to 250 ms that
+do not coincide with the faults. In the second, the independent cluster beside it was slow too. We did not find the cause. In the first, two healthy nodes were marked during such a spike.
+
+## A slow disk
+
+With fsyncs of 100 ms, a leader handed over after 6.8 s, because its mean came from fixed windows of 5 s. `SyncTimeMonitor` now keeps a moving mean, and needs it above 50 ms for 3 s.
+A test requires that 2 s of slow fsyncs move nothing.
+
+## A shard without a majority
+
+Its first statements waited for 10 s, which filled an application's pool. Failing all at once would turn a short outage into errors for a single client, and gains nothing while most shards are down.
+So only the two oldest statements per event loop wait, once the controller or a refused connection shows that the majority is gone, and only while half of the shards have theirs.
+
+## A view that lags when a shard dies
+
+`laggingViewAdvancesWithoutADeadShard` still fails, and we believe that it must. A cut covers an entry whose only copies are on the dead shard. Later cuts contain writes of other shards that were admitted because of that cut.
+A view that shows them without the entry breaks causal cuts, and one that shows the entry cannot be computed.
+
+| Option | Verdict |
+| --- | --- |
+| Lower the shard's position in later cuts | Other views, scans and admissions have already used the higher one |
+| Cut only what the projectors have acknowledged | Passes the test, but one slow consumer then delays every view, and every write gains a round trip |
+| Track which writes depend on the missing entries | Needs the dependency vectors that [atomic commit](atomic-commit.md) avoids, and tokens of two kinds |
+| **A lagging projector spools its input to disk as it commits** | Leaves only entries in flight at the moment of death. It would fix a view that lags by its own work, though not this test, which drops the messages. Not built |
+
+## What remains
+
+- The stall and link rules have not been compared with the old ones on separate machines.
+- With 5% packet loss at one node, the write p99 is TCP's retransmission timeout of 200 ms. The link delay is a median, so nothing moves.
+- A controller voter moves only when the majority is slow.

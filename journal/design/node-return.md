@@ -75,3 +75,49 @@ long before the 15 s timeout. A replica that needed over 15 s to load its state 
 
 A running node that finds its table or projector store corrupt still exits, and recovers at its next start. Replacing the store in
 the running process would discard all replicas of a lane just the same, and would be a second, rarely used recovery path.
+
+## A return at full size
+
+On 24 machines of 32 GB, a killed node needed 64 s: 24 s before its JVM ran any Java, 2 s to join, and 38 s for its views and projectors.
+
+### The heap
+
+ZGC allocates its initial heap on one thread before the program starts, and a virtual machine's first touch of a page is slow. `HeapPages` then copied every page into a huge one. The JVM now starts with 64 MB, and
+`HeapPages` allocates the heap's file directly in huge pages, through a mapping of its own. The collector finds them there when it grows.
+
+| One node with a heap of 8.2 GB, two alternating runs on a busy machine | Before | After |
+| --- | --- | --- |
+| Until it is ready, s | 7.2; 6.7 | 3.9; 4.7 |
+| Until the heap has huge pages, s | 17.0; 16.0 | 7.2; 8.2 |
+
+Letting the heap grow by itself would charge each page to an event loop during the first minute of traffic. Forcing growth with dummy arrays could end the node with an `OutOfMemoryError`.
+
+### Snapshots
+
+An emptied node fetched four shards with 12 million rows in all. These are CPU seconds from one run each; the machine was too busy for elapsed times.
+
+| | Before | After |
+| --- | --- | --- |
+| Receiver: insertion; flush; compaction | 5.1; 5.6; 3.9 | 4.3; 0; 0 |
+| Senders | 7.4, on threads that preempt the event loops | 4.7, in the background |
+| Sent | 815 MB | 435 MB |
+
+The rows arrive sorted, so the receiver writes them as table files of up to 16 MB. It omits the range deletion if it has no rows, since that would overlap every file and have them all compacted.
+Sending the leader's own files does not work: each holds all shards of its lane. Four shards per lane already transfer at once, and a transfer survives a broken connection, but not a restart.
+
+### 95 to 150 s beside large transactions
+
+Our first two attempts, with a view without joins, caught up in 25 to 29 s. With a join that sorts by the joined column, and three busy loops on the nodes' three cores, the node was still `recovering` after 160 s.
+We suspected its replay, and then a loop of copying outdated checkpoints, which the log showed. But **the healthy nodes lagged just as far**: 75 to 126 s in a repeat. The node was waiting for a cut that no replica had.
+The controller now names the dataflows that lag by 3 s on the nodes that are up, and readiness ignores them. The same run then took 59 s, most of it waiting for a checkpoint of a starved sibling.
+
+### Leaderships
+
+Above 500 writes per second, a new process starts with a share of zero, which rises by a quarter every 3 s unless the node is overloaded. Routed reads follow from 75%. Its gain was not measured alone.
+
+### Not done
+
+- **A view's replay loads each block that it changes on one thread**, and discards what the preloader has read meanwhile. We infer that this was most of the 38 s, and it grows with the data. Decoding
+  the missing blocks of a batch in parallel is the next step.
+- The request path is still cold at the first request. Running a throwaway cluster in the process during the catch-up would compile it, for about 10 s of CPU time and a second memory plan.
+- Replaying the log reads every retained segment: 0.2 s for 220 MB, but retention can reach gigabytes.

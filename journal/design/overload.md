@@ -57,3 +57,24 @@ time. The command is in [docs/guarantees.md](../../docs/guarantees.md#measured-r
 
 The first row shows only the noise, since neither change affects it. **Goodput rose twelvefold, and recovery became 2 s slower.** The nodes refuse only about 170,000 requests per second, so the
 rest of the excess still queues in the client. Meeting both targets needs cheaper refusals.
+
+## Writes took the loop
+
+We expected a profile to show costly refusals. It showed that client turns had 22% of the loop, and refusals a seventh of that. Writes arrive as single requests, which have a queue of their own and were never late.
+So all of the tripled writes were admitted, and their work in the shards and views left little for reads. A refusal costs under a microsecond.
+
+`OverloadPolicy` now gives refusals up to a quarter of the loop's whole time. While pipelines are refused and get under 55% of the loop, it also lowers a limit on single requests, but never below 2,000 per second and loop, so
+that a small application is not refused for another's flood. Giving pipelines longer slices instead would hold the writes back in their clients, where the backlog outlasts the step by more than 5 s.
+
+`testing/measure-overload.sh` ran three nodes on six cores, and the client on ten others. The versions alternated, beside another test on the machine's other half. Rates are in thousands per second.
+
+| | Before | After |
+| --- | --- | --- |
+| Saturated reads | 268; 283; 348 | 288; 310; 263 |
+| Reads served during the step | 145; 123; 153 | 326; **115**; 344 |
+| Writes served during the step | 34; 33; 39 | 9; 22; 10 |
+| Order history p99 in the step's worst second, s | 8.0; 4.2; 7.0 | 0.55; 2.2; 0.58 |
+| Seconds from the step's end until the backlog has ended | 11; 8; over 14 | 1; **7**; 1 |
+
+Reads exceed the saturated rate because writes fall to about half of theirs. The second run had a p99 of 70 to 440 ms at half load before the step, and so did the unrelated cluster beside it, so its
+capacity was probably lower than measured. We did not find out why. In the first second of a step the limit is still falling.
