@@ -16,6 +16,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [An upgrade with a full stop](design/full-stop-upgrade.md)
 - [Entry batches: from a proposal to the projector](design/entry-batches.md)
 - [Replication rounds, shard lanes and the cost of a write](design/write-rounds.md)
+- [The network is the bottleneck: fewer packets, and a controller on the fastest links](design/packet-budget.md)
 - [Planned stops](design/graceful-shutdown.md)
 - [A node's return under load](design/node-return.md)
 - [Slow machines](design/stragglers.md): its detector is **superseded** by [failover](design/failover.md)
