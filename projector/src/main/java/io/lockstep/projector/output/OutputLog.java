@@ -31,10 +31,10 @@ public final class OutputLog {
     private static final byte[] NO_PAYLOAD = {};
     private static final Codec<Segment> SEGMENT_CODEC = Codec.of(Segment.class);
 
-    /** Consecutive frames, stored under the position of the last. They are in {@code frames} unless they are compressed. */
+    /** Consecutive frames, stored under the position of the last. Only a wide one, or an earlier release, uses {@code frames}. */
     public record Segment(List<Frame> frames, byte @Nullable [] compressedFrames) {
         static Segment compress(List<Frame> frames) {
-            if (frames.getFirst().sizeBytes() >= SEGMENT_BYTES || !FrameCompression.isWorthCompressing(frames)) {
+            if (frames.getFirst().sizeBytes() >= SEGMENT_BYTES) {
                 return new Segment(frames, null);
             }
             var output =

@@ -22,11 +22,6 @@ public final class FrameCompression {
 
     private FrameCompression() {}
 
-    /** Returns whether a cut has several frames, as in loads and builds. Compressing the others would cost 3% of a busy node's CPU. */
-    public static boolean isWorthCompressing(List<Frame> frames) {
-        return frames.stream().anyMatch(frame -> frame.part() > 0 || !frame.isLast());
-    }
-
     /** Appends at least one frame. */
     public static void writeFrames(List<Frame> frames, ByteWriter output) {
         output.writeVarInt(frames.size());
