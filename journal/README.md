@@ -71,7 +71,10 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Projector operators over packed rows](design/packed-operators.md)
 - [The cost of partitioned projectors](design/projector-scale-out.md): its choice of a replica is **superseded** by [redundant streams](design/redundant-streams.md)
 - [Frames from the faster projector replica](design/redundant-streams.md)
+- [A dataflow on one pair of projectors](design/projector-spans.md)
+- [Automatic partition counts](design/partition-counts.md)
 - [Reading projector state ahead](design/projector-read-ahead.md)
+- [State that several indexes repeat](design/shared-state.md): measured, not built
 - [View layout](design/view-layout.md): its block format is **superseded** by [editing in place](design/view-in-place.md)
 - [View reads and writes in memory](design/view-hot-paths.md): its block format is **superseded** by [editing in place](design/view-in-place.md)
 - [Editing view blocks in place, and encoded heads](design/view-in-place.md)
@@ -79,6 +82,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [The stable cut](design/stable-cut.md)
 - [Fresh reads by default](design/fresh-reads.md)
 - [Fully replicated against partitioned views](design/view-partitions.md)
+- [Fully replicated against partitioned views](design/view-partitions.md): its default is **superseded** by [automatic counts](design/partition-counts.md)
 - [Memory bounds of view replicas and audits](design/view-memory-bounds.md)
 - [Auditing views against their tables](design/audit.md): its distribution and pacing are **superseded** by [stored exchanges](design/audit-jobs.md)
 - [Running checksums between projectors and their consumers](design/delivery-checksums.md)

@@ -28,9 +28,21 @@ A temporary switch alternated every 10 s, four times each. **Both variants were 
 So the projectors did a quarter more, with a sixth less of their loops, for one more core in all. Latency did not improve. The stage after the first exchange was the one that lagged, although the busiest loop used only 60% of a core.
 We suspect its batches in a row. A disk that really seeks should gain more, and was not measured.
 
+## Multisets, slow disks and preloading
+
+Joins, top-N, ranks, `min`, `max` and `DISTINCT` keep B+trees, whose next key is known only once its parent is loaded. We rejected suspending an operator at each miss: its updates are not restartable, and one task per record would be
+many times slower than the page cache. Instead each operator says which paths a row needs, and the batch repeats that for up to five levels. A large fan-out loads 128 leaves at a time. In `ReadAheadTest`, whose state is several times its cache,
+85% or more of the misses of each kind of operator are now read off the loop. These are counts from the simulator; we did not time them.
+
+- A split read the store for each new node, which cannot exist. That was the most frequent read left on the loop, and is gone.
+- Batches of under 16 keys also leave the loop once recent reads have taken 0.1 ms on average, as on a disk that seeks.
+- A restarted or moved replica preloaded 128 records per 16 misses, on its loop. On 24 machines, moved replicas still read 27,000 records per second a minute later, nearly all on the loop, because eight partitions make small batches.
+  `StatePreloader` now scans on another thread until the cache is seven eighths full.
+- **The first design had a race.** An aggregate copies up to 32 rows from the read-ahead, and applies them while the next batch is loading. If a group was changed, stored and evicted before that load returned, the old value was cached again.
+  We found it by reading, not in a run. Loaded values are now dropped if a write-back ended meanwhile.
+- A stage that awaited its loader counted as awaiting input, so its wide rows did not make other stages wait. That is fixed, but it cannot have caused the stage that `ManyWideViewsIT` once dropped: that test has three rows, so no load ever started.
+
 ## What remains
 
-- Joins, top-N, and the multisets of `min`, `max` and `DISTINCT` still read on the loop. So do lookups beyond 256 KiB of changes in a cut, the preloading after a restart, and stored output for a lagging consumer.
-- A stage could request the records of all its operators at once, and those of later cuts while it lags.
-- The better cure is less state. Four dataflows compute the ratings, two the sales and two the totals, and two hold every product. An index whose lookup is another maintained view could subscribe to that dataflow's stream
-  as an exchange. Its build would then need that stream's content at its start cut, and the audit and repair would need to follow the dependency. None of this is built.
+The loop still reads rows over 8 KiB, records that were evicted before their use, lookups beyond 256 KiB of changes in a cut, deferred fan-outs' first leaves, and stored output for a lagging consumer.
+A stage could also request the records of all its operators at once. [Sharing state between indexes](shared-state.md) would leave less to read.

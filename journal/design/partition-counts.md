@@ -1,0 +1,36 @@
+# Automatic partition counts
+
+## Problem
+
+Both counts were 1 unless an operator set them. On 24 machines, every node would then store all views and apply 150,000 writes/s on one loop, so the full load needed two options.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Start with one partition, and split when memory or a loop fills | A count changes only by a rebuild. It would fall into the first bulk load, with two copies in a memory that is already full |
+| **Derive the counts from the nodes, and adapt only the placement to the data and the load** | Built. [Projector spans](projector-spans.md) and [the replicas of busy view partitions](placement.md) are the adaptive parts |
+
+## The rules
+
+**One view partition for three nodes.** Three replicas cover three zones, and keep two when one fails. With a routing client, partitions [always win](view-partitions.md). With a stock driver, the table estimates the
+CPU time per read for view maintenance and forwarding. It assumes 13.3 reads per write, 8 to 15 us per write and replica, and [11 us](forwarded-reads.md) per forwarded read. A whole unpipelined read takes about 45 us.
+
+| Nodes | 6 | 9 | 12 | 24 |
+| --- | --- | --- | --- | --- |
+| One partition, us | 4 to 7 | 5 to 10 | 7 to 14 | 14 to 27 |
+| One for three nodes, us | 7 to 9 | 9 to 11 | 10 to 12 | 11 to 13 |
+
+So partitioning from six nodes on costs a stock driver at most 4 us, or 9%, and holds the most data. These are estimates from separate measurements.
+
+**As many projector partitions, rounded down to a power of two.** That divides the 64 shards and every span evenly. The count is the parallelism of a build. Its price on one pair is a fixed cost per partition and cut,
+which made 8 partitions three times as expensive as one on a lightly loaded node. So clusters of up to five nodes keep one.
+
+**A count changes only when it would double, or when its partitions no longer have two nodes each**, and only after a minute without a change of the nodes. Dead nodes count until they are removed: a failure must not start a rebuild of everything.
+
+The replica counts needed no change. Views already divide all nodes among their partitions. Projectors keep two, since a third would add half to their CPU time and traffic, and a pair of slow machines is now repaired.
+
+## What remains
+
+- The counts ignore the size of the machines and of the data. Views that outgrow a third of the memory are read from disk, where two replicas of more partitions would hold half as much again.
+- An upgraded cluster keeps its counts, because its stored 1 may have been chosen by an operator.
