@@ -26,9 +26,10 @@ Three sets in eight are *homes*. Each home receives every log entry, so more of 
 | Event | Span |
 | --- | --- |
 | A build has reported a million rows | All sets. The projectors are simply replaced: replicas emit identical frames, so the views continue within the initial cut |
+| Writes wait for a dataflow whose operators use over 15% of the workers' time | All sets, for every dataflow with over 5% |
 | Operators use over half of the workers' time | All sets, since a saturated set does not show its demand |
-| They use over 15%, and the best replica lags or its loop uses over 55% of a core | Twice the sets |
-| The load has fitted fewer sets for a minute, which doubles with each overload | Those sets, once the start cut has expired. Before that, a new replica would repeat the build |
+| They use over 15%, and the best replica lags or its loop uses over 40% of a core | Twice the sets |
+| The load has fitted fewer sets for a minute, which doubles with each overload | Those sets, one partition at a time, once the start cut has expired. Before that, a new replica would repeat the build |
 | Both machines of a set have stalled for 20 s | One is replaced |
 
 ## Results
@@ -41,6 +42,8 @@ Three sets in eight are *homes*. Each home receives every log entry, so more of 
 | Token read p50; p99 | 155; 532 | 66; 489 | 226; 651 | 170; 590 |
 | Order history p50; p99 | 15; 285 | 13; **1,122** | 27; 2,114 | **7,832; 10,748** |
 | Peer frames/s | 183,000 | 149,000 | 168,000 | 123,000 |
+
+With the first corrections below, 24 quieter machines and 53 million orders, the full load had a token read p50 of 47 ms and a page p50 of 10. The views had a cut after 33 ms, still the longest stage.
 
 **Twelve local nodes of two cores**, with a round trip of 2.3 ms and 8,400 writes/s (`bench/schedules/projector-spans.toml`). Each node stalls for 10% of the time, and two for 45%. The steps alternated within one run.
 The load had spread three dataflows, and they had only partly contracted, so the automatic rows understate the difference.
@@ -65,4 +68,10 @@ Killing the node with the most projector state refused no request: only its own 
   so the death of a shard stopped every view. `AtomicCommitSimulationTest` showed that at once. Entries may wait only as long as their report does.
 - **Replacing any pair that was marked slow.** A home can be slow from its own load, and a mark outlasts its cause. One run moved a replica twice for nothing. Only stalls of the machine count now.
 
-The first two corrections have been tested in the simulator and on local nodes. Whether one pair carries `order_history` at the full load on such machines is doubtful: we expect it to take two.
+- **Doubling was too slow for a bulk load**, which fell from 790,000 to 424,000 rows/s on 24 machines. Each doubling took 30 s, and the throttled load hid the demand of all dataflows but the slowest. Throttled writes now spread all of them at once.
+- **Four dataflows contracted together**, and their copies raised the page p99 to 300 to 600 ms for 40 s. They now move one partition at a time.
+- **55% of a core was still too high.** Loops at 45% waited for a core during another 35 to 43% of the time. The threshold is now 40%; measuring that wait itself would be better.
+- **Keeping a single partition off the controller's voters.** On five nodes, its pair was then the two nodes whose loss the cluster otherwise survives, and `DelayedShardIT` stopped. Larger clusters still avoid the voters. There, losing both nodes of a
+  pair stops its views until a rebuild, which starts after 15 s and needs a leader for every shard.
+
+The three corrections before the last have not run on separate machines.

@@ -122,12 +122,45 @@ class AutomaticPartitionsTest {
         runForSeconds(30);
         setLoad(getDataflow("v"), load);
         cluster.loopCpuPercent = cpuPercent;
-        cluster.lagCutsByNodeId = _ -> lagCuts;
+        cluster.projectorLagCuts = lagCuts;
         runForSeconds(100);
 
         assertThat(countReplicaSets("v")).isEqualTo(expectedCount);
         assertThat(getDataflow("v").projectorNodeIds())
                 .doesNotContainAnyElementsOf(getDataflow("w").projectorNodeIds());
+    }
+
+    @Test
+    void throttledWritesSpreadEveryLoadedDataflowAndTheyContractInTurn() {
+        startCluster(12, _ -> ControllerCluster.ALL_ROLES);
+        List.of("w", "x").forEach(name -> cluster.createView(name, tableScan));
+        runForSeconds(30);
+        long idleId = getDataflow("x").id();
+        long heavyId = getDataflow("v").id();
+        cluster.projectorLoad = (dataflowId, _) -> dataflowId == heavyId ? 0.3 : dataflowId == idleId ? 0 : 0.1;
+        cluster.lagCutsByNodeId = _ -> 3;
+        runForSeconds(20);
+        assertThat(List.of("v", "w", "x")).map(this::countReplicaSets).containsExactly(4L, 4L, 1L);
+
+        cluster.projectorLoad = (_, _) -> 0;
+        cluster.lagCutsByNodeId = _ -> 0;
+        for (int step = 0; step < 1000; step++) {
+            cluster.write(0);
+            cluster.simulation.runFor(Duration.ofMillis(100));
+            assertThat(cluster.listDataflows(Dataflow.State.ACTIVE))
+                    .flatMap(Dataflow::projectorNodeIds)
+                    .filteredOn(nodeIds -> nodeIds.size() > 2)
+                    .hasSizeLessThan(2);
+        }
+        assertThat(List.of("v", "w", "x")).map(this::countReplicaSets).containsOnly(1L);
+    }
+
+    @Test
+    void singlePartitionSurvivesTheLossOfBothNodesThatAreNoVoters() {
+        startCluster(5, _ -> ControllerCluster.ALL_ROLES);
+
+        assertThat(getDataflow("v").projectorNodeIds().getFirst())
+                .isSubsetOf(cluster.getMetadata().controller().voters());
     }
 
     @Test

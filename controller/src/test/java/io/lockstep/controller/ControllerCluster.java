@@ -116,6 +116,9 @@ final class ControllerCluster {
 
     int loopCpuPercent;
 
+    /** How many further cuts the projectors report to be behind. */
+    int projectorLagCuts;
+
     /** How many cuts the replicas on a node are behind. */
     IntUnaryOperator lagCutsByNodeId = _ -> 0;
 
@@ -379,7 +382,7 @@ final class ControllerCluster {
                                 dataflow.id(),
                                 role,
                                 partition,
-                                cutNumber,
+                                role == Role.PROJECTOR ? cutNumber - projectorLagCuts : cutNumber,
                                 cutNumber,
                                 scannedRowCount,
                                 scannedRowCount,

@@ -283,7 +283,7 @@ public final class ControllerLeader {
         sessions.releaseOrphans();
         feeds.superviseFeeds();
         orphanedLocks.releaseLocks();
-        supervisor.superviseDataflows();
+        supervisor.superviseDataflows(backlogMonitor.backlog());
         retention.advanceRetainedCut();
         uncommitted.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
     }

@@ -158,17 +158,19 @@ public final class PartitionPlanner {
 
     private static ReplicaPlacer createPlacer(ClusterMetadata metadata, Role role, List<List<Integer>> layout) {
         return new ReplicaPlacer(
-                metadata.nodes().values(), role, layout, nodeId -> estimateOtherLoad(metadata, nodeId));
+                metadata.nodes().values(), role, layout, nodeId -> estimateOtherLoad(metadata, nodeId, layout.size()));
     }
 
-    private static int estimateOtherLoad(ClusterMetadata metadata, int nodeId) {
+    private static int estimateOtherLoad(ClusterMetadata metadata, int nodeId, int partitionCount) {
         int roleCount = requireNonNull(metadata.nodes().get(nodeId))
                 .descriptor()
                 .roles()
                 .size();
-        // Every cut waits for the controller's voters.
+        // Every cut waits for the controller's voters. But a single partition is safest on them: the loss of any other
+        // two nodes then leaves the views current.
+        boolean isVoter = metadata.controller().targetVoters().contains(nodeId);
         return 3 * roleCount
-                + (metadata.controller().targetVoters().contains(nodeId) ? 1 : 0)
+                + (isVoter && partitionCount > 1 ? 1 : 0)
                 + (metadata.controller().leaderId() == nodeId ? 1 : 0);
     }
 }

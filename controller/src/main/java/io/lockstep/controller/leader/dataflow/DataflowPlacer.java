@@ -14,6 +14,7 @@ import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.ProjectorSpan;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.cluster.ViewBacklog;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.ArrayList;
@@ -116,11 +117,11 @@ public final class DataflowPlacer {
                         .withProjectorSpan(target.projectorSpan()));
     }
 
-    void updateTargetLayouts() {
+    void updateTargetLayouts(ViewBacklog backlog) {
         updateLayouts(rebalancing.isOpen());
         balanceReadLoad();
         replaceSlowProjectors();
-        balancer.balanceLoads();
+        balancer.balanceLoads(backlog);
     }
 
     /** Replaces the projectors of a hidden dataflow whose scan is large. Replicas emit identical streams, so the views continue. */
@@ -242,16 +243,29 @@ public final class DataflowPlacer {
         if (layout.size() != current.size() || layout.equals(current)) {
             return current;
         }
+        // A contraction is not urgent, and all its copies arrive on the same links.
+        boolean isSequential = role == Role.PROJECTOR
+                && Set.copyOf(layout).size() < Set.copyOf(current).size();
+        boolean isCopying = false;
         List<List<Integer>> result = new ArrayList<>();
         for (int partition = 0; partition < layout.size(); partition++) {
             List<Integer> target = layout.get(partition);
+            if (isSequential && isCopying && current.get(partition).stream().allMatch(this::isHealthyProjector)) {
+                result.add(current.get(partition));
+                continue;
+            }
             Set<Integer> nodeIds = new TreeSet<>(target);
             if (!canTakeOver(dataflow, role, partition, target)) {
-                nodeIds.addAll(current.get(partition));
+                isCopying |= nodeIds.addAll(current.get(partition));
             }
             result.add(List.copyOf(nodeIds));
         }
         return result;
+    }
+
+    private boolean isHealthyProjector(int nodeId) {
+        ClusterNode node = uncommitted.metadata().findNode(nodeId);
+        return node != null && node.isUp() && node.mayHost(Role.PROJECTOR);
     }
 
     private boolean canTakeOver(Dataflow dataflow, Role role, int partition, List<Integer> nodeIds) {

@@ -14,6 +14,7 @@ import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.ReplicaFailures;
+import io.lockstep.protocol.cluster.ViewBacklog;
 import io.lockstep.sql.SqlError;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -73,8 +74,8 @@ public final class DataflowSupervisor {
         this.retiredTimer = new ConditionTimer(uncommitted);
     }
 
-    public void superviseDataflows() {
-        placer.updateTargetLayouts();
+    public void superviseDataflows(ViewBacklog backlog) {
+        placer.updateTargetLayouts(backlog);
         List<Dataflow> selected = worklist.selectDataflows(health.listUnhealthyDataflows());
         for (Dataflow dataflow : selected) {
             if (dataflow.definition().isChangeFeed()) {

@@ -18,6 +18,7 @@ import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.ProjectorSpan;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.cluster.ViewBacklog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -49,6 +50,12 @@ final class ProjectorBalancer {
     /** Below this load, something else causes a set's lag or keeps its loops busy. */
     private static final double MIN_STRAINED_LOAD = 0.15;
 
+    /** Gateways slow bulk writes from this lag on. */
+    private static final long MIN_THROTTLING_LAG_MILLIS = 300;
+
+    /** A dataflow with less would fit one set even at several times the current write rate. */
+    private static final double MIN_THROTTLED_LOAD = 0.05;
+
     /** Moving a dataflow with less of a set's load would not relieve the set. */
     private static final double MIN_MOVED_SHARE = 0.02;
 
@@ -70,6 +77,7 @@ final class ProjectorBalancer {
     private final ConditionTimer contractionTimer;
     private final Map<Long, Integer> overloadCounts = new HashMap<>();
     private BitSet previousOverloadedSets = new BitSet();
+    private boolean isThrottling;
 
     ProjectorBalancer(UncommittedState uncommitted, NodeTracker nodes, RebalancingGate rebalancing) {
         this.metadata = uncommitted.metadata();
@@ -141,7 +149,7 @@ final class ProjectorBalancer {
     }
 
     /** Changes the spans whose loads call for it. The replicas then move toward them. */
-    void balanceLoads() {
+    void balanceLoads(ViewBacklog backlog) {
         Map<Long, List<PartitionLoad>> loads = isAutomatic() && getSetCount() > 1 ? monitor.pollLoads() : null;
         if (loads == null) {
             return;
@@ -149,6 +157,15 @@ final class ProjectorBalancer {
         overloadCounts.keySet().retainAll(metadata.dataflows().keySet());
         double[] setLoads = new double[getSetCount()];
         loads.forEach((id, partitionLoads) -> addLoads(setLoads, getSpan(id), partitionLoads, 1));
+        boolean wasThrottling = isThrottling;
+        isThrottling = backlog.entries().stream()
+                .anyMatch(entry -> entry.lagMillis() >= MIN_THROTTLING_LAG_MILLIS
+                        && !entry.hasFanOut()
+                        && usesLoadedSet(entry.dataflowId(), setLoads));
+        if (wasThrottling && isThrottling) {
+            spreadLoadedDataflows(loads);
+            return;
+        }
         BitSet overloadedSets = findOverloadedSets(loads, setLoads);
         BitSet lastingSets = previousOverloadedSets;
         lastingSets.and(overloadedSets);
@@ -157,10 +174,37 @@ final class ProjectorBalancer {
         for (int set : lastingSets.stream().filter(set -> set < setLoads.length).toArray()) {
             relieveSet(set, loads, setLoads[set], grownIds);
         }
-        boolean mayContract = rebalancing.isOpen() && grownIds.isEmpty();
+        boolean mayContract = rebalancing.isOpen()
+                && grownIds.isEmpty()
+                && metadata.dataflows().values().stream().noneMatch(this::isMoving);
         for (Dataflow dataflow : List.copyOf(metadata.dataflows().values())) {
-            contractIfDue(dataflow, loads.get(dataflow.id()), setLoads, mayContract);
+            mayContract &= !contractIfDue(dataflow, loads.get(dataflow.id()), setLoads, mayContract);
         }
+    }
+
+    private boolean usesLoadedSet(long dataflowId, double[] setLoads) {
+        Dataflow dataflow = metadata.dataflows().get(dataflowId);
+        return dataflow != null
+                && IntStream.range(0, dataflow.projectorNodeIds().size())
+                        .map(partition -> dataflow.projectorSpan().computeSetIndex(partition, setLoads.length))
+                        .anyMatch(set -> setLoads[set] > MIN_STRAINED_LOAD);
+    }
+
+    /** Writes wait for the slowest dataflow, so the loads of the others do not show what they will need after it has spread. */
+    private void spreadLoadedDataflows(Map<Long, List<PartitionLoad>> loads) {
+        previousOverloadedSets.clear();
+        loads.forEach((id, partitionLoads) -> {
+            Dataflow dataflow = metadata.getDataflow(id);
+            contractionTimer.reset(id);
+            if (canSpread(dataflow) && sumLoads(partitionLoads) >= MIN_THROTTLED_LOAD) {
+                overloadCounts.merge(id, 1, Integer::sum);
+                spreadDataflow(dataflow, "writes wait for busy projectors");
+            }
+        });
+    }
+
+    private static double sumLoads(List<PartitionLoad> loads) {
+        return loads.stream().mapToDouble(PartitionLoad::load).sum();
     }
 
     private BitSet findOverloadedSets(Map<Long, List<PartitionLoad>> loads, double[] setLoads) {
@@ -208,7 +252,8 @@ final class ProjectorBalancer {
                 });
     }
 
-    private void contractIfDue(
+    /** Returns whether it has contracted {@code dataflow}. */
+    private boolean contractIfDue(
             Dataflow dataflow, @Nullable List<PartitionLoad> loads, double[] setLoads, boolean mayContract) {
         int setCount = loads == null || loads.stream().anyMatch(PartitionLoad::isStrained)
                 ? Integer.MAX_VALUE
@@ -219,12 +264,12 @@ final class ProjectorBalancer {
         // Until the start cut has expired, a new replica repeats the build instead of copying its result.
         if (isDue && loads != null && mayContract && hasExpiredStartCut(dataflow)) {
             contractionTimer.reset(dataflow.id());
-            double load = loads.stream().mapToDouble(PartitionLoad::load).sum();
-            Dataflow contracted =
-                    resizeSpan(dataflow, setCount, "it needs %.0f%% of one node's projectors".formatted(100 * load));
-            addLoads(setLoads, dataflow.projectorSpan(), loads, -1);
-            addLoads(setLoads, contracted.projectorSpan(), loads, 1);
+            double load = sumLoads(loads);
+
+            resizeSpan(dataflow, setCount, "it needs %.0f%% of one node's projectors".formatted(100 * load));
+            return true;
         }
+        return false;
     }
 
     /** Returns the smallest span whose sets can take the {@code loads} of {@code dataflow} besides those of the others. */

@@ -27,8 +27,8 @@ final class ProjectorLoadMonitor {
             .thenComparing(PartitionLoad::isLoopBusy)
             .thenComparingDouble(PartitionLoad::load);
 
-    /** Where machines are shared, a loop that gets this much CPU time waits for a core during most of the rest. */
-    private static final int BUSY_LOOP_PERCENT = 55;
+    /** Where machines are shared, a loop that gets this much CPU time waits for a core almost as long. */
+    private static final int BUSY_LOOP_PERCENT = 40;
 
     /** The state of a partition's best replica. */
     record PartitionLoad(double load, boolean isLagging, boolean isLoopBusy) {
