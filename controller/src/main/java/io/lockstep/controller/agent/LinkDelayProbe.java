@@ -89,7 +89,7 @@ final class LinkDelayProbe {
         }
     }
 
-    /** Spreads the peers over the ids, because machines with adjacent ids tend to be slow together. A sidecar has none. */
+    /** Spreads the peers over the ids, because adjacent nodes share shards and so their load. A sidecar has none. */
     private void updatePeers(ClusterMetadata metadata) {
         if (metadataVersion == metadata.version()) {
             return;
