@@ -61,6 +61,8 @@ names nothing checks at once, so a batch or a new plan cannot skip a check by ac
   | And no read of locked values in unused tables, nor of the parents without a child | 3.3 s | 5.8 s | 5.7 s |
 
 - **Moved rows were inserted as separate statements**, so rows that reference each other failed. The comparison with PostgreSQL found it.
+- **A moved row checked a key that a later action updates**, so `ON UPDATE CASCADE` failed for a row with two changed parents. An independent tester found it. Such checks now follow the
+  last action, like deferred ones. Skipping unchanged keys, as PostgreSQL does, would let a concurrent deletion miss the moving child.
 - **Three planted bugs only seemed to be detected.** Their expected text matched the table of counts, and six seeds failed anyway because two workloads used one table name. They now have scripted tests.
 
 ## On real processes

@@ -94,6 +94,7 @@ public final class Transaction implements TransactionContext, SchemaContext.Tran
     /** Returns whether the running statement is the only one of this transaction that accesses rows or the schema. */
     public boolean isSingleStatement() {
         return !mayContinue()
+                && !isolation.hasContinuedWrite()
                 && session.coordinator().rows().getLockedKeys().isEmpty()
                 && !session.schema().isActive();
     }

@@ -52,6 +52,9 @@ public final class TransactionConstraints {
     private State state = State.INITIAL;
     private long fencedBytes;
 
+    /** The unchecked keys whose checks follow the actions of the running statement. */
+    private final List<DeferredKey> postponedKeys = new ArrayList<>();
+
     // The steps of the running statement. Both are null outside runSteps.
     private @Nullable Queue<Step> actions;
     private @Nullable Queue<Step> checks;
@@ -82,7 +85,41 @@ public final class TransactionConstraints {
                 .whenComplete((_, _) -> {
                     actions = null;
                     checks = null;
-                });
+                })
+                .thenCompose(_ -> checkPostponedKeys());
+    }
+
+    public boolean isRunningSteps() {
+        return actions != null;
+    }
+
+    /** Like {@link #skipKey}, but {@code check} runs at the end of the current or next {@link #runSteps}. */
+    public void postponeKey(DeferredKey key, Step check) {
+        if (!state.uncheckedKeys.contains(key)) {
+            postponedKeys.add(key);
+            skipKey(key, check);
+        }
+    }
+
+    private LoopFuture<Void> checkPostponedKeys() {
+        if (postponedKeys.isEmpty()) {
+            return LoopFuture.DONE;
+        }
+        List<DeferredKey> keys = List.copyOf(postponedKeys);
+        postponedKeys.clear();
+        return resumeChecking(keys::contains);
+    }
+
+    /** Runs the checks of the selected keys, and makes later writes check them. */
+    private LoopFuture<Void> resumeChecking(Predicate<DeferredKey> isSelected) {
+        return runChecks(isSelected)
+                .thenCompose(_ -> session.coordinator().rows().flush())
+                .thenRun(() -> state = new State(
+                        state.defersAll,
+                        state.modesByKey,
+                        state.uncheckedKeys.minusAll(
+                                state.uncheckedKeys.stream().filter(isSelected).toList()),
+                        state.checks));
     }
 
     /** Adds to the size of the keys that the transaction has fenced, and returns that size. */
@@ -127,15 +164,7 @@ public final class TransactionConstraints {
                         state.modesByKey.plusAll(Maps.toMap(keys, _ -> isDeferred)),
                         state.uncheckedKeys,
                         state.checks);
-        return isDeferred
-                ? LoopFuture.DONE
-                : runChecks(key -> names.isEmpty() || keys.contains(key))
-                        .thenCompose(_ -> session.coordinator().rows().flush())
-                        .thenRun(() -> state = new State(
-                                state.defersAll,
-                                state.modesByKey,
-                                names.isEmpty() ? TreePVector.empty() : state.uncheckedKeys.minusAll(keys),
-                                state.checks));
+        return isDeferred ? LoopFuture.DONE : resumeChecking(key -> names.isEmpty() || keys.contains(key));
     }
 
     List<DeferredKey> listUncheckedKeys() {
@@ -149,12 +178,16 @@ public final class TransactionConstraints {
     /** Returns an action that restores the modes and the checks. */
     Runnable createSavepoint() {
         State saved = state;
-        return () -> state = saved;
+        return () -> {
+            state = saved;
+            postponedKeys.clear();
+        };
     }
 
     public void reset() {
         state = State.INITIAL;
         fencedBytes = 0;
+        postponedKeys.clear();
     }
 
     /** The keys stay unchecked in the options, since writes that are still queued may rely on a later one. */

@@ -22,6 +22,7 @@ public final class TransactionIsolation {
     private @Nullable Snapshot snapshot;
     private boolean hasReadWithoutLock;
     private boolean hasWrite;
+    private boolean hasContinuedWrite;
     private boolean isUnrestricted;
 
     /** Whether a query string or pipeline has begun to read at one cut, which its last statement must use too. */
@@ -148,7 +149,13 @@ public final class TransactionIsolation {
     /** Records the start of a write statement, whose own reads come before its lock. */
     public void recordWrite() {
         hasWrite = true;
+        hasContinuedWrite |= transaction.mayContinue();
         session.freshness().recordWrite();
+    }
+
+    /** Returns whether a write has run that was not the last statement, even one that locked nothing. */
+    boolean hasContinuedWrite() {
+        return hasContinuedWrite;
     }
 
     /** Records a read of a view or of unlocked rows, if the isolation level allows one. */
@@ -230,6 +237,7 @@ public final class TransactionIsolation {
         isReadOnly = null;
         hasReadWithoutLock = false;
         hasWrite = false;
+        hasContinuedWrite = false;
     }
 
     private static SqlException createIsolationError() {

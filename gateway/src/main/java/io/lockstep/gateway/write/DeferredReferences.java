@@ -31,6 +31,19 @@ final class DeferredReferences {
         return isDeferred;
     }
 
+    /** Precedes the insertion of moved rows of {@code child}, whose other keys a later action of the statement may update. */
+    static void postponeKeys(Session session, Table child) {
+        TransactionConstraints constraints = session.transaction().constraints();
+        for (ForeignKey key : child.foreignKeys()) {
+            if ((constraints.isRunningSteps() || key.parentTableId() == child.id())
+                    && !constraints.isDeferred(child.id(), key)) {
+                constraints.postponeKey(
+                        new StatementOptions.DeferredKey(child.id(), key.name()),
+                        () -> checkKey(session, child.id(), key));
+            }
+        }
+    }
+
     /** Unless the transaction has changed the parents, the checks travel with its commit. */
     private static LoopFuture<Void> checkKey(Session session, int childId, ForeignKey key) {
         Catalog catalog = session.lane().cluster().metadata().catalog();

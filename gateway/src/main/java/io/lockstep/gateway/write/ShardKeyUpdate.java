@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 
 /** Runs an UPDATE that assigns the shard key as a DELETE that returns the updated rows, and an INSERT of those. */
 final class ShardKeyUpdate {
+    private final Table table;
     private final PreparedWrite delete;
     private final PreparedWrite insert;
 
@@ -37,7 +38,7 @@ final class ShardKeyUpdate {
                 parameterCount,
                 newCatalog -> planDelete(newCatalog, rebinder.apply(newCatalog)),
                 this::insertRows);
-        Table table = catalog.getTable(command.plan().tableId());
+        table = catalog.getTable(command.plan().tableId());
         List<Expression> values = IntStream.range(0, table.columns().size())
                 .<Expression>mapToObj(column -> new Expression.Parameter(
                         column, table.columns().get(column).type()))
@@ -87,6 +88,7 @@ final class ShardKeyUpdate {
                 deleteCalls,
                 call -> PackedRows.splitLazily(call.getResult().packedRows())
                         .subList(0, Math.toIntExact(call.countRows()))));
+        DeferredReferences.postponeKeys(session, table);
         RowStreamWriter writer =
                 new RowStreamWriter(session, insert, new Object[0], new byte[0], null, /* isSingleStatement= */ false);
         return writer.writePackedRows(updatedRows)

@@ -15,6 +15,7 @@ import io.lockstep.storage.PackedRow;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -109,13 +110,11 @@ final class RowWriter {
     }
 
     private boolean isDeferred(Reference reference) {
-        return reference.definition().isDeferrable()
-                && execution
-                        .options()
-                        .deferredKeys()
-                        .contains(new StatementOptions.DeferredKey(
-                                reference.child().definition().id(),
-                                reference.definition().name()));
+        List<StatementOptions.DeferredKey> keys = execution.options().deferredKeys();
+        return !keys.isEmpty()
+                && keys.contains(new StatementOptions.DeferredKey(
+                        reference.child().definition().id(),
+                        reference.definition().name()));
     }
 
     /** Ends a call that is not the statement's last. Only the children whose parent may still follow, here or on another shard, stay unchecked. */

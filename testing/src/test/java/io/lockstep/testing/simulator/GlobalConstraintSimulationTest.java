@@ -259,6 +259,38 @@ class GlobalConstraintSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void cascadeMovesARowWithTwoChangedParents() {
+        ScriptedSession session = startCluster();
+        session.execute(
+                "CREATE TABLE members (id int PRIMARY KEY); INSERT INTO members VALUES (1), (2), (3)",
+                "CREATE TABLE follows (a int REFERENCES members ON UPDATE CASCADE, b int REFERENCES members ON UPDATE CASCADE, PRIMARY KEY (a, b))",
+                "INSERT INTO follows VALUES (1, 2), (2, 1), (3, 3)",
+                "BEGIN; UPDATE members SET id = id + 100");
+
+        assertThat(session.execute("SELECT sum(a), sum(b) FROM follows")).isEqualTo("306,306");
+        assertThat(session.query("INSERT INTO follows VALUES (101, 2)")).isEqualTo("ERROR 23503");
+    }
+
+    @Test
+    void movedRowsOfAHierarchyAreCheckedAfterItsActions() {
+        ScriptedSession session = startCluster();
+        session.execute(
+                "CREATE TABLE nodes (id int PRIMARY KEY, parent int REFERENCES nodes ON UPDATE CASCADE)",
+                "CREATE TABLE replies (post int, id int, parent int, PRIMARY KEY (post, id), FOREIGN KEY (post, parent) REFERENCES replies)",
+                "INSERT INTO nodes VALUES (1, 1), (2, 1), (3, 2)",
+                "INSERT INTO replies VALUES (1, 1, NULL), (1, 2, 1)",
+                "UPDATE nodes SET id = id + 100",
+                "UPDATE replies SET post = 2");
+
+        assertThat(session.execute("SELECT sum(parent) FROM nodes")).isEqualTo("304");
+        assertThat(session.query("UPDATE nodes SET id = 5, parent = 6 WHERE id = 103"))
+                .isEqualTo("ERROR 23503");
+        session.execute("BEGIN");
+        assertThat(session.query("UPDATE replies SET post = 3 WHERE post = 2 AND id = 2"))
+                .isEqualTo("ERROR 23503");
+    }
+
+    @Test
     void deletedParentsLeaveTheKeysThatShardsKeep() {
         ScriptedSession session = startCluster();
         session.execute(

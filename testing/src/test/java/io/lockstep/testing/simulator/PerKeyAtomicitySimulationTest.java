@@ -51,6 +51,16 @@ class PerKeyAtomicitySimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void largeWriteIsAtomicAfterOneThatMatchedNoRow() {
+        owner.execute("INSERT INTO accounts VALUES (70000, 1)");
+        String result = owner.query(
+                "DELETE FROM accounts WHERE balance < 0; INSERT INTO accounts SELECT g, 1 FROM generate_series(2, 80000) g");
+
+        assertThat(result).isEqualTo("ERROR 23505");
+        assertThat(other.queryInt("SELECT count(*) FROM accounts")).isEqualTo(2);
+    }
+
+    @Test
     void deadlockWithUpsertsOfOneQueryStringHasOneVictim() {
         String upsert = "INSERT INTO accounts VALUES (%d, 0) ON CONFLICT (id) DO UPDATE SET balance = nextval('ids');";
         other.execute(
