@@ -1,6 +1,8 @@
 package io.lockstep.gateway.query;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.math.LongMath;
 import io.lockstep.gateway.async.Futures;
@@ -30,6 +32,7 @@ import java.util.stream.Stream;
 /**
  * One execution of a {@link LockingQuery}. It reads candidates without a lock, locks as many as the LIMIT still needs, and reads those
  * again under their locks. So a row of the result is locked and current, and one that no longer matches gives way to the next.
+ * A row that is missing under the lock may have moved to another shard key value, which a further scan finds.
  */
 final class LockingRead {
     /** Candidates beyond the LIMIT, so that a few locked or changed ones do not need another scan. */
@@ -53,7 +56,9 @@ final class LockingRead {
     private final LockingQuery definition;
     private final Object[] parameters;
     private final Deque<Candidate> pendingCandidates = new ArrayDeque<>();
-    private final Set<List<ByteKey>> seenCandidates = new HashSet<>();
+
+    /** Has each candidate once for every row that the first scan to find it returned for it. */
+    private final Multiset<List<ByteKey>> seenCandidates = HashMultiset.create();
 
     /** The shard key values that this execution has locked, and under which it has found no row. */
     private final Set<ByteKey> unusedKeys = new HashSet<>();
@@ -99,11 +104,20 @@ final class LockingRead {
                 .thenCompose(found -> {
                     hasAllCandidates = found.size() < scanRowCount;
                     scanRowCount = LongMath.saturatedMultiply(scanRowCount, SCAN_GROWTH_FACTOR);
-                    found.stream()
-                            .filter(candidate -> candidate.values[0] != null && seenCandidates.add(candidate.keys))
-                            .forEach(pendingCandidates::add);
+                    addCandidates(found);
                     return definition.waitPolicy() == WaitPolicy.WAIT ? LoopFuture.DONE : awaitCommittedHolders();
                 });
+    }
+
+    private void addCandidates(List<Candidate> found) {
+        List<Candidate> unseen = found.stream()
+                .filter(candidate -> candidate.values[0] != null && !seenCandidates.contains(candidate.keys))
+                .toList();
+        for (Candidate candidate : unseen) {
+            if (seenCandidates.add(candidate.keys, 1) == 0) {
+                pendingCandidates.add(candidate);
+            }
+        }
     }
 
     /** A committed transaction of several shards keeps its locks for a moment. A position request waits for exactly those. */
@@ -186,6 +200,10 @@ final class LockingRead {
                                                 Arrays.copyOfRange(row, row.length - keyCount, row.length)))
                                         .toList())
                         .thenAccept(sources -> {
+                            Multiset<List<ByteKey>> rowCounts =
+                                    HashMultiset.create(Lists.transform(sources, Candidate::keys));
+                            hasAllCandidates &= lockedKeys.stream()
+                                    .allMatch(keys -> rowCounts.count(keys) >= seenCandidates.count(keys));
                             for (int index = 0; index < found.size(); index++) {
                                 if (lockedKeys.contains(sources.get(index).keys)) {
                                     Object[] row = found.get(index);

@@ -69,6 +69,7 @@ public final class PreparedWrite implements BatchedWrite {
     private final @Nullable ComputedParameters computedParameters;
     private final @Nullable PreparedQuery source;
     private final @Nullable WriteLocks locks;
+    private final boolean canScanAgain;
     private final GlobalConstraints constraints;
     private final ConstraintEnforcer enforcer;
     private final @Nullable GlobalUpsert globalUpsert;
@@ -129,6 +130,7 @@ public final class PreparedWrite implements BatchedWrite {
         locks = command.lockKeys() == null || reads == null
                 ? null
                 : new WriteLocks(catalog, table, reads, command.lockKeys());
+        canScanAgain = locks == null && ScanningWrite.canScanAgain(command);
         constraints = findConstraints(catalog, plan);
         enforcer = new ConstraintEnforcer(catalog, constraints);
         isPart = partCompletion != null;
@@ -191,6 +193,10 @@ public final class PreparedWrite implements BatchedWrite {
         Function<@Nullable LockingWrite, LoopFuture<WriteOutcome>> body;
         if (source != null) {
             Object[] values = parameters.decode();
+            if (canScanAgain && session.transaction().isolation().allowsSeveralKeys()) {
+                return ScanningWrite.execute(
+                        session, needsResults(), () -> writeSourceRows(session, values, null, isSingleStatement));
+            }
             body = locking -> writeSourceRows(session, values, locking, isSingleStatement);
         } else {
             byte[] packed = parameters.toByteArray();
@@ -416,11 +422,7 @@ public final class PreparedWrite implements BatchedWrite {
 
     /** The source of an UPDATE or DELETE gives either each shard key value once, or whole primary keys. */
     private static boolean namesSingleRows(Table table, WritePlan plan, int parameterCount) {
-        Expression filter = switch (plan) {
-            case WritePlan.Update update -> update.filter();
-            case WritePlan.Delete delete -> delete.filter();
-            default -> null;
-        };
+        Expression filter = plan.findFilter();
         return filter == null
                 || Expressions.splitConjuncts(filter).stream()
                         .anyMatch(conjunct -> conjunct

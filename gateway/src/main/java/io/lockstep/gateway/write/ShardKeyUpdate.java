@@ -84,6 +84,10 @@ final class ShardKeyUpdate {
     }
 
     private LoopFuture<WriteOutcome> insertRows(Session session, List<ShardCall> deleteCalls) {
+        CombinedOutcome deleteOutcome = new CombinedOutcome(deleteCalls, 0);
+        if (deleteOutcome.countRows() == 0) {
+            return LoopFuture.completedFuture(deleteOutcome);
+        }
         Iterable<byte[]> updatedRows = Iterables.concat(Lists.transform(
                 deleteCalls,
                 call -> PackedRows.splitLazily(call.getResult().packedRows())

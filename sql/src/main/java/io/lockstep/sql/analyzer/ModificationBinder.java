@@ -173,9 +173,7 @@ final class ModificationBinder {
      * transactions would let a leader change stop such a backfill half-way.
      */
     private boolean scansTarget(Plan keys) {
-        return Plans.getScans(keys).stream()
-                .anyMatch(scan -> scan instanceof Plan.TableScan tableScan
-                        && tableScan.table().id() == table.id());
+        return Plans.scansTable(keys, table.id());
     }
 
     private static boolean hasTableSubquery(ParameterHoister hoister) {

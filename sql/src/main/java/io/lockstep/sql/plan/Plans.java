@@ -191,6 +191,12 @@ public final class Plans {
         return scans;
     }
 
+    public static boolean scansTable(Plan plan, int tableId) {
+        return getScans(plan).stream()
+                .anyMatch(scan -> scan instanceof Plan.TableScan tableScan
+                        && tableScan.table().id() == tableId);
+    }
+
     public static Plan mapInputs(Plan plan, UnaryOperator<Plan> mapper) {
         return mapNode(plan, mapper, UnaryOperator.identity());
     }

@@ -25,6 +25,15 @@ public sealed interface WritePlan {
     /** Returns the RETURNING list over the new row, or over the deleted row; empty if there is none. */
     List<Expression> returning();
 
+    /** Returns the condition of an UPDATE or DELETE, or null for another write. */
+    default @Nullable Expression findFilter() {
+        return switch (this) {
+            case Update update -> update.filter();
+            case Delete delete -> delete.filter();
+            case Insert _, Lock _ -> null;
+        };
+    }
+
     /** Returns whether an assignment may change one of {@code columns} in an existing row of {@code table}. */
     default boolean mayChangeColumns(Table table, List<Integer> columns) {
         Stream<Assignment> changes = switch (this) {
