@@ -73,6 +73,21 @@ loop that receives the response. Unlike the spacing above, this needs no timer t
 
 A gateway then sends at most about 3,700 request frames a second to eight partitions. The simulator charges nothing for a packet, so it shows only the price: a third of a round trip.
 
+On 24 machines, the same step then served 302,000 reads/s without an error, at 19 / 85 ms, with 219,000 frames/s. That run had other machines, with half the stolen time, a fifth of the data,
+and other changes that save frames, so it does not isolate this one. Each machine was at 28,000 packets a second again, about half of them the clients' own.
+
+On one machine a packet is cheap, and the batch only costs. Twelve nodes of two cores served 140,000 unpipelined reads/s of 20,000 customers. One build ran with and without the shared batch, alternately, for 12 s
+after a warm-up of 35 s. The host withheld some CPU time in the first pair.
+
+| p50 / p99 in ms (limit) | Without | With |
+| --- | --- | --- |
+| Order history (10) | 1,819 / 3,703; 0.9 / 11; 1.0 / 16 | 2.2 / 19; 1.3 / 31; 1.1 / 11 |
+| With stalls (25) | 3.4 / 75; 1.5 / 21; 1.6 / 155 | 2.7 / 41; 2.4 / 29; 1.7 / 21 |
+| A write with stalls (35) | 9.9 / 52; 7.0 / 40; 7.2 / 43 | 8.3 / 42; 8.0 / 44; 6.3 / 38 |
+
+The median rises by 0.1 to 0.9 ms in the undisturbed pairs, the CPU time is equal, and **no run held all limits**. The first step used 19.7 of the 24 cores including its warm-up, and the second 14.7,
+so the JIT compiler was probably still running.
+
 Unpipelined clients themselves need one packet each way per read. 900,000 reads/s are 37,500 for each of 24 machines, which is above that limit before any forwarding or write. On such machines that rate needs
 [gateways beside the applications](sidecar-gateways.md), which use the same batches.
 
