@@ -51,6 +51,13 @@ Both forms are one mechanism, and the controller chooses D (`StalenessBoundPolic
 to gain from it. They lost: one operation in 14 is a write, and its 15 ms occupy a connection. So D now grows with the rate of writes, which is what makes views lag.
 `staleness_bound_ms` fixes it, and 0 gives the form without a clock.
 
+| Thousand operations/s, on three cores of a busy machine, in turns | `session` | D = 0 | D = 12 ms | Automatic |
+| --- | --- | --- | --- | --- |
+| A pool of 10 | 11; 32; 25 | 16; 18; 12 | 8.9; 9.0; 8.9 | 20; 17; 20 |
+| A pool of 50 | 42; 62; 51 | 34; 47; 33 | 35; 34; 33 | 49; 40; 41 |
+
+The first run of `session` was the first of the mix, with cold code. At 112,000 reads/s the automatic bound is 12 ms by its rule; that case was not measured again.
+
 A write is refused before its commit while the gateway has lost the controller. Otherwise each would commit and then fail with `08007`.
 
 ## What it does not promise
@@ -62,4 +69,6 @@ unacknowledged commits too, and the round is about 15% of a scan's CPU time.
 ## Checks
 
 `FreshReadSimulationTest` reads right after each acknowledgement. Ten bugs are planted against it. The random scenario missed three at first, which
-need a switch of the mode, a delayed feed and a read within milliseconds of each other, or a lock; they now have scripted cases.
+need a switch of the mode, a delayed feed and a read within milliseconds of each other, or a lock; they now have scripted cases. 151 further seeds passed, with 1.9 million checked rows.
+
+`FreshPoolIT` with `-Dpools.reads=100000 -Dpools.rounds=3` paused and killed each of three nodes three times. HikariCP, psycopg and node-postgres had no stale read in 100,039, 100,021 and 176,871.

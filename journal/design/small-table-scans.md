@@ -33,3 +33,6 @@ warm-up. The machine's speed changed by a factor of two between and within the r
 A page from the middle of a large table gains nothing from the cache, and on an idle shard loses about 5%, because it opens a snapshot instead of sharing a
 pinned one. The rest is 64 requests, each with its own fragment to decode and compile, and no part over a tenth. That is still over ten times PostgreSQL's cost.
 One request per node would remove some of it, and only an index that keeps the rows together, as a view's does, removes all.
+
+A later profile of the filtered count found four parts of 7 to 15% each: the round in which every shard confirms its position, the store's snapshots, decoding the fragment, and compiling it.
+Removing all four would leave these queries at about ten times PostgreSQL's CPU time, so none was built. An order of magnitude needs a per-table version in each shard's report, with which a gateway could reuse a small table's rows across cuts.
