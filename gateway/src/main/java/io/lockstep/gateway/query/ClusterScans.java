@@ -45,6 +45,9 @@ final class ClusterScans implements ScanProvider {
     private final LockedRows lockedRows;
     private final Set<ByteKey> lockedKeys;
 
+    /** The token's cut when the query began. The query may replace the token with {@code set_config} before it opens a scan. */
+    private final long minimumCut;
+
     /**
      * Creates a provider.
      *
@@ -62,6 +65,7 @@ final class ClusterScans implements ScanProvider {
         this.cut = cut;
         this.lockedRows = lockedRows;
         this.lockedKeys = Set.copyOf(context.session().coordinator().rows().getLockedKeys());
+        this.minimumCut = context.session().token().minimumCut();
     }
 
     static RowSource execute(Plan plan, StatementContext context, ScanProvider scans) {
@@ -186,7 +190,7 @@ final class ClusterScans implements ScanProvider {
                 query,
                 index == null
                         ? createTableScans().openScan(query)
-                        : new IndexRowSource(context, index, cut == null ? Token.NO_CUT : cut.number()));
+                        : new IndexRowSource(context, index, cut == null ? Token.NO_CUT : cut.number(), minimumCut));
     }
 
     private RowSource reportPages(ScanQuery query, RowSource source) {

@@ -55,6 +55,7 @@ final class IndexRowSource implements RowSource {
     private final PageRequestSlot request = new PageRequestSlot();
     private final long rowLimitPerRange;
     private final CutPreference preference;
+    private final long minimumCut;
 
     /** A small result is held until every range has answered, so that the query can restart if its cut has expired. */
     private final ByteWriter rowBuffer = new ByteWriter(INITIAL_PAGE_BYTES);
@@ -69,12 +70,13 @@ final class IndexRowSource implements RowSource {
     private long cut;
     private Cancellable pin = Cancellable.NONE;
 
-    /** Creates a source at exactly {@code cut}, or at any cut that covers the token if it is {@link Token#NO_CUT}. */
-    IndexRowSource(StatementContext context, IndexAccess access, long cut) {
+    /** Creates a source at exactly {@code cut}, or, if it is {@link Token#NO_CUT}, at any from {@code minimumCut} on that covers the token. */
+    IndexRowSource(StatementContext context, IndexAccess access, long cut, long minimumCut) {
         this.context = context;
         this.session = context.session();
         this.access = access;
         this.cut = cut;
+        this.minimumCut = Math.max(minimumCut, access.dataflow().activeFromCut());
         this.read = access.prepareStoredRowRead(session.lane().views());
         this.preference = session.recentIndexes()
                 .recordRead(
@@ -285,9 +287,7 @@ final class IndexRowSource implements RowSource {
                 return continuation;
             }
             boolean isExact = cut != Token.NO_CUT;
-            long requestedCut = isExact
-                    ? cut
-                    : Math.max(session.token().minimumCut(), access.dataflow().activeFromCut());
+            long requestedCut = isExact ? cut : Math.max(session.token().minimumCut(), minimumCut);
             return new ReadRequest(
                     partition,
                     range.start(),

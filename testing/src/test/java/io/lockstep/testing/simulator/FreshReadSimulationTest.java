@@ -11,6 +11,8 @@ import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** P8: under {@code read_consistency = 'latest'}, a read on any connection reflects every acknowledged write. */
 class FreshReadSimulationTest extends ScriptedSimulationBase {
@@ -168,14 +170,7 @@ class FreshReadSimulationTest extends ScriptedSimulationBase {
 
     @Test
     void pipelinedReadAfterALockSeesTheWritesOfItsFormerHolder() {
-        // Only frames between nodes can be delayed.
-        startCluster(
-                4,
-                DEFAULT_SETTINGS.withFreshness(ReadFreshness.INITIAL_LATEST),
-                id -> id == GATEWAY_ID
-                        ? List.of(Role.GATEWAY, Role.PROJECTOR)
-                        : List.of(Role.CONTROLLER, Role.SHARD, Role.VIEW, Role.GATEWAY));
-        ScriptedSession reader = createCounters();
+        ScriptedSession reader = startCountersWithRemoteProjector();
         ScriptedSession writer = openSession(0);
         writer.execute("ALTER SYSTEM SET staleness_bound_ms = 300", "BEGIN", "SELECT pg_advisory_xact_lock(1)");
         runForSeconds(1);
@@ -185,6 +180,21 @@ class FreshReadSimulationTest extends ScriptedSimulationBase {
         writer.execute(WRITE, "COMMIT");
 
         assertThat(reader.awaitResult()).isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT CASE WHEN set_config('lockstep.session', '', false) IS NOT NULL THEN (" + READ + ") END",
+                "BEGIN; DECLARE c CURSOR FOR " + READ + "; SET lockstep.session = ''; FETCH ALL FROM c"
+            })
+    void readThatHasBegunStaysFreshWhenItsSessionIsReplaced(String query) {
+        ScriptedSession reader = startCountersWithRemoteProjector();
+        runForSeconds(1);
+        NoisyMachines.delayViews(simulation, _ -> Duration.ofSeconds(2).toNanos());
+        openSession(0).execute(WRITE);
+
+        assertThat(reader.query(query)).isEqualTo("1");
     }
 
     @Test
@@ -222,6 +232,17 @@ class FreshReadSimulationTest extends ScriptedSimulationBase {
                 4,
                 DEFAULT_SETTINGS.withFreshness(freshness),
                 id -> id == GATEWAY_ID ? List.of(Role.GATEWAY) : List.of(Role.values()));
+        return createCounters();
+    }
+
+    /** Returns a session on the only projector node. Only frames between nodes can be delayed. */
+    private ScriptedSession startCountersWithRemoteProjector() {
+        startCluster(
+                4,
+                DEFAULT_SETTINGS.withFreshness(ReadFreshness.INITIAL_LATEST),
+                id -> id == GATEWAY_ID
+                        ? List.of(Role.GATEWAY, Role.PROJECTOR)
+                        : List.of(Role.CONTROLLER, Role.SHARD, Role.VIEW, Role.GATEWAY));
         return createCounters();
     }
 
