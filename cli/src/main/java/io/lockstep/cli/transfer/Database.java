@@ -93,7 +93,7 @@ public final class Database implements AutoCloseable {
 
     /** Returns {@code public."table" ("column", ...)}. */
     public static String formatTarget(Table table, List<Integer> columns) {
-        return qualifyName(table.name()) + " " + formatColumns(table, columns);
+        return qualifyName(table.name()) + (columns.isEmpty() ? "" : " " + formatColumns(table, columns));
     }
 
     public static String formatColumns(Table table, List<Integer> columns) {

@@ -87,7 +87,8 @@ public final class CopyTranscoder {
             }
             start = end + 1;
         }
-        if (index < row.length || start <= lineEnd) {
+        boolean hasExtraData = row.length == 0 ? start < lineEnd : start <= lineEnd;
+        if (index < row.length || hasExtraData) {
             throw decoder.createFormatError("the line does not have " + row.length + " fields");
         }
         return row;

@@ -163,6 +163,21 @@ class BackupRoundTripIT {
     }
 
     @Test
+    void restoresRowsWithoutColumns() throws Exception {
+        source.execute(
+                "CREATE TABLE items (dropped int)",
+                "INSERT INTO items VALUES (1), (2)",
+                "ALTER TABLE items DROP dropped");
+        runCommand("backup", source);
+        runCommand("restore", target);
+
+        try (Connection connection = target.connect(0);
+                Statement statement = connection.createStatement()) {
+            assertThat(statement.executeUpdate("DELETE FROM items")).isEqualTo(2);
+        }
+    }
+
+    @Test
     void restoresRowsWhoseTextExceedsTheLimitsOfANode() throws Exception {
         source.execute(
                 "CREATE TABLE items (id int PRIMARY KEY, parts text[], padded char(10000000)[])",
