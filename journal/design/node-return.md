@@ -117,7 +117,7 @@ Above 500 writes per second, a new process starts with a share of zero, which ri
 
 ### Not done
 
-- **A view's replay loads each block that it changes on one thread**, and discards what the preloader has read meanwhile. We infer that this was most of the 38 s, and it grows with the data. Decoding
-  the missing blocks of a batch in parallel is the next step.
+- **A view replays at least the last minute of its log on one thread.** We expected loading its blocks to dominate. In a profile of one node with 5 million orders, after 75 s of 11,600 writes per second, that was 15% of
+  the replay's 12 s of CPU time, and applying the changes 80%. So the time follows the write rate, and we infer that it was most of the 38 s. Replaying key ranges on several threads is the next step.
 - The request path is still cold at the first request. Running a throwaway cluster in the process during the catch-up would compile it, for about 10 s of CPU time and a second memory plan.
 - Replaying the log reads every retained segment: 0.2 s for 220 MB, but retention can reach gigabytes.
