@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import io.lockstep.controller.feed.ClusterIdentity;
 import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.RebalancingHold;
@@ -230,14 +231,17 @@ class ElasticityTest {
     void pausedNodeLeadsNothingUntilItsViewsHaveCaughtUp() {
         ControllerCluster cluster = new ControllerCluster(9, 3);
         cluster.createView("v", Plans.scanTable(cluster.createTable("t")));
-        cluster.maxAppliedCut = cluster.getLatestCut().number();
+        ClusterView pausedView = cluster.getMember(2).host().clusterView();
+        long appliedCut = pausedView.latestCut().number();
+        cluster.lagCutsByNodeId =
+                nodeId -> nodeId == 2 ? (int) (pausedView.latestCut().number() - appliedCut) : 0;
         cluster.simulation.node(2).pauseFor(Duration.ofSeconds(5));
 
         writeFor(cluster, Duration.ofSeconds(12));
         assertThat(cluster.getMember(2).host().isCaughtUp()).isFalse();
         assertThat(cluster.countLedShards(2)).isZero();
 
-        cluster.maxAppliedCut = Long.MAX_VALUE;
+        cluster.lagCutsByNodeId = _ -> 0;
         writeFor(cluster, Duration.ofSeconds(2));
         assertThat(cluster.countLedShards(2))
                 .as("one transfer from each busy node")
