@@ -56,6 +56,38 @@ class FreshReadSimulationTest extends ScriptedSimulationBase {
         assertThat(session.query("SELECT version FROM counters WHERE id = 1")).isEqualTo("1");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO counters VALUES (1, 5) ON CONFLICT DO NOTHING",
+                "INSERT INTO counters SELECT g, 0 FROM generate_series(2, 999) g",
+                "SET lockstep.atomicity = 'per_key'; INSERT INTO counters SELECT g, 0 FROM generate_series(2, 999) g",
+                "UPDATE counters SET id = 2",
+                "DELETE FROM counters WHERE version = 0",
+                "EXPLAIN ANALYZE DELETE FROM counters WHERE id = 1",
+                "PREPARE p AS DELETE FROM counters WHERE id = 1; EXECUTE p",
+                "BEGIN; DELETE FROM counters WHERE id = 1; SAVEPOINT s; ROLLBACK TO s; COMMIT",
+                "TRUNCATE counters",
+                "COPY counters FROM STDIN"
+            })
+    void everyKindOfWriteWaitsForTheBound(String sql) {
+        ScriptedSession session = startCounters(ReadFreshness.INITIAL_LATEST);
+        session.execute("ALTER SYSTEM SET staleness_bound_ms = 1000");
+        runForSeconds(1);
+        FrontendMessages messages = new FrontendMessages().addQuery(sql);
+
+        session.sendMessages(
+                sql.startsWith("COPY") ? messages.addCopyData("2\t0\n").addCopyDone() : messages);
+        runForSeconds(1);
+
+        assertThat(session.hasResponse()).isFalse();
+        assertThat(session.awaitResult()).doesNotStartWith("ERROR");
+        session.sendQuery("SELECT version FROM counters WHERE id = 1");
+        assertThat(simulation.tryRunUntil(session::hasResponse, Duration.ofMillis(100)))
+                .as("the next transaction, which only reads, does not wait")
+                .isTrue();
+    }
+
     @Test
     void writeIsRefusedBeforeItsCommitWhileTheControllerIsLost() {
         ScriptedSession session = startCounters(ReadFreshness.INITIAL_LATEST);
