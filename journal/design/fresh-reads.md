@@ -60,6 +60,9 @@ The first run of `session` was the first of the mix, with cold code. At 112,000 
 
 A write is refused before its commit while the gateway has lost the controller. Otherwise each would commit and then fail with `08007`.
 
+Three local nodes served 2,000 operations a second, through the two that did not lead the controller, when its leader failed. No request failed. The slowest page took 176, 148 and 42 ms after a
+kill, and 1,049, 1,040 and 975 ms after a pause. The slowest write took about as long.
+
 ## What it does not promise
 
 Only acknowledged writes are covered. A table read may see a commit that a later view read on another connection misses, while its writer still waits.
