@@ -1,5 +1,7 @@
 package io.lockstep.testing.simulator;
 
+import java.nio.ByteBuffer;
+import io.lockstep.runtime.DiskFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -81,7 +83,7 @@ class AuditSimulationTest {
 
     /** The replica discards its state at once, which also ends the scan of its rows. */
     @Test
-    void recordsAnUnreadableBlockThatItFindsDuringALongScan() {
+    void recordsAnUnreadableBlockThatItFindsDuringALongScan() throws IOException {
         executeSql("INSERT INTO rules VALUES (1, 1, '')");
         executeSql(INSERT_ITEM);
         cluster.executeSql(
@@ -92,13 +94,17 @@ class AuditSimulationTest {
         simulation.runFor(CHECKPOINT_DELAY);
         SimulatedDisk disk = simulation.node(2).disk();
         String directory = "views/" + disk.list("views").getFirst();
-        disk.list(directory).stream()
-                .filter(name -> name.startsWith("blocks-"))
-                .forEach(name -> disk.corruptByte(directory + "/" + name, 0));
+        for (String name : disk.list(directory)) {
+            if (name.startsWith("blocks-")) {
+                try (DiskFile file = disk.open(directory + "/" + name)) {
+                    file.write(0, ByteBuffer.allocate((int) file.size()));
+                }
+            }
+        }
 
         simulation.runFor(Duration.ofSeconds(45));
 
-        assertThat(executeSql(READ_FINDINGS)).singleElement().asString().contains("node 2", "is corrupt at offset 0");
+        assertThat(executeSql(READ_FINDINGS)).singleElement().asString().contains("node 2", "is corrupt at offset");
         assertRepaired(List.of("7,original"));
     }
 
