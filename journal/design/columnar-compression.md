@@ -7,7 +7,7 @@ This supersedes the compression of [more memory and less disk for views](view-ca
 48 machines with 32 GiB of disk each have 820 bytes for each of 2 billion orders, and a rebuild and an audit must fit beside the data. We listed every file of three
 nodes during a load of 5.06 million orders. We expected the views to be the largest part. They were third:
 
-| Bytes per order, all copies | Written | At the peak | Before: at the end |
+| Bytes per order, all copies | Written | At the peak | At the end |
 | --- | --- | --- | --- |
 | Output that projectors retain, in blob files | 754 | 715 | 692 |
 | The views' frame logs | 560 | 236 | 85 |
@@ -39,6 +39,23 @@ order ids of one customer are evenly spaced, which saves up to 3 more in the his
 | Leave a rewritten block uncompressed, as before | A load rewrites most chunks of the dashboard, and a load test most heads, so they would stay at full size |
 
 The encoder accepts any bytes and checks that it can reproduce them, because a part of a wide row may look like a chunk.
+
+## Effect
+
+The same load, with the codec and both changes below. Each is one run on a busy machine, so the times say only that nothing changed much.
+
+| Bytes per order, all copies | Written | At the peak | At the end |
+| --- | --- | --- | --- |
+| Output that projectors retain | 234 | 223 | 221 |
+| The views' frame logs | 210 | 86 | 42 |
+| The views' blocks | 268 | 108 | 108 |
+| **All files: before; after** | 2,111; 1,126 | 1,415; 703 | 1,279; 633 |
+
+The kernel counted 2,628 and 1,796 bytes written per order, which includes the pages that small fsyncs write again. The loads took 96 and 102 s, and both used 60.5 µs of CPU per order without the compiler. The figures at the
+end include the last minute of logs and output, which is most of so short a load; [the budget for two billion orders](two-billion-orders.md) has those that last.
+
+Under the benchmark's mix, one profile showed 1.0% of the CPU for compressing blocks, 0.9% for the audit's decompression, 0.8% for the projectors' output, and 1.6% for the frame logs. Those logs are short-lived and small, so they now compress only the cuts
+of several frames, as in a load or a build.
 
 ## Two further causes
 

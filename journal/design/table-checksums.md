@@ -38,4 +38,12 @@ in the middle of a cut or of a span. Hashes take `1.0` and `1.00` as equal, and 
 in a frame, and in a view's writer. In one run all 24 faults were logged 1.8 to 2.0 s after their writes, which began just after a round. The 12 that hit both projectors or a writer are those that the streams' checksums cannot see.
 All views were repaired, and the view without a fault raised no alarm. The next pass of the continuous audit found a damaged block file.
 
+Three nodes served 37,500 reads/s and 2,800 writes/s with two view partitions, so that every node applied every change. One profile of 70 s gave these shares of their CPU:
+
+| Summing in the views' writers | The jobs on the shard nodes | All reading of change streams, the projectors' included | The coordinator | The streams' own checksums | Together |
+| --- | --- | --- | --- | --- | --- |
+| 0.64% | 0.53% | 0.32% | 0.02% | 0.15% | At most 1.7% |
+
+All 3,046 comparisons were equal. During a bulk load into one node, the first two took 1.5% and 2.5%.
+
 The simulations fail on any recorded mismatch, and so test for false alarms through their faults, schema changes, merged cuts and transactions on several shards.

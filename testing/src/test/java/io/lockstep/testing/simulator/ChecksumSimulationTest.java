@@ -149,7 +149,9 @@ class ChecksumSimulationTest {
         executeSql("CREATE MATERIALIZED VIEW ratios AS SELECT id, note, 10 / (product_id - 9) FROM orders");
         writeFor(Duration.ofSeconds(5));
         for (String write : List.of(
-                "INSERT INTO orders VALUES (31, 9, ''), (32, 1, repeat('x', 9000)), (33, 1, repeat('x', 300000))",
+                "INSERT INTO orders VALUES (32, 1, repeat('x', 9000))",
+                "INSERT INTO orders VALUES (33, 1, repeat('x', 300000))",
+                "INSERT INTO orders VALUES (31, 9, '')",
                 "UPDATE orders SET product_id = 2 WHERE id > 30",
                 "ALTER TABLE orders ADD COLUMN flag boolean DEFAULT true",
                 "DELETE FROM orders WHERE id BETWEEN 31 AND 33",

@@ -1,5 +1,6 @@
 package io.lockstep.testing.transfer;
 
+import com.google.common.io.MoreFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -131,7 +132,21 @@ class BackupIT {
             assertThat(LatestRows.queryRow(
                             cluster, "SELECT string_agg(tablename, ',') FROM pg_tables WHERE schemaname = 'public'"))
                     .isEqualTo("items");
+            assertRepeatedFileAddsNoRowsWithoutAKey(cluster);
         }
+    }
+
+    private void assertRepeatedFileAddsNoRowsWithoutAKey(TestCluster cluster) throws Exception {
+        cluster.startStoppedNodes();
+        MoreFiles.deleteDirectoryContents(directory);
+        cluster.execute("DROP TABLE items", "CREATE TABLE notes (body text)", "INSERT INTO notes VALUES ('a'), ('a')");
+        run("backup", cluster).requireSuccess();
+        cluster.execute("DROP TABLE notes");
+        killCommandBefore("restore", cluster, /* forwardsLastMessage= */ false, message -> message.contains(" rows-0"));
+
+        assertThat(run("restore", cluster).requireSuccess()).contains("Continuing an interrupted restore");
+
+        assertThat(LatestRows.queryRow(cluster, "SELECT count(*) FROM notes")).isEqualTo("2");
     }
 
     /** Node 2 fails when it has received the rows of the second file. */
