@@ -4,8 +4,12 @@
 
 ## The question for the first run
 
-Do 48 machines of eight cores hold the limits with 2 billion orders and 30 million products, when only the heads of the histories fit in memory? One machine cannot answer that, because its page cache and its disk
+Do 384 cores hold the limits with 2 billion orders and 30 million products, when at most the heads of the histories fit in memory? One machine cannot answer that, because its page cache and its disk
 are far larger per order, and because 30 million products change the miss rates of three caches at once.
+
+We first planned 48 machines of eight cores. Only 24 GB of their 32 GiB disks turned out to be free for the data, which does not hold a rebuild. 64 machines of six cores have a third more disk, but repeat the product rows
+more often, so that 7% of what pages need does not fit in memory. We chose them because a full disk stops the run, whereas a miss usually hits the operating system's cache. The schedule has run only on three local nodes with
+little data, and with 24 view partitions.
 
 ## Measurements
 
@@ -36,20 +40,30 @@ The first column gives 3 x 37 + 3 x 56 + 2 x 10 = 299 bytes per order for all co
 
 ## Pages with only the heads in memory
 
-The first node above had 1.4 GB for 3.5 GB of views, of which the heads and lookups are about 1.3. We dropped its block files from the page cache once a second, and sent 18,700 reads/s and 1,400 writes/s in runs of 35 s, each with other keys.
+One node of 6g ran on 12 cores of an otherwise idle 32-core AMD EPYC, with 22.2 million orders and 1.42 GB of view memory, which is about the size of the heads and lookups. After a restart, we dropped its block files from the page cache
+once a second, and sent 56,300 reads/s and 4,200 writes/s for 30 s of warm-up and 12 s of measurement. The commits alternated, and each run used other keys. The disk is virtual, so its host may have cached the files.
 
-| Run | 1 | 2 | 3 | 4 | 5 |
-| --- | --- | --- | --- | --- | --- |
-| Reads that needed the disk | 36% | 17% | 11% | 8% | 7% |
-| History p99, ms | 342 | 228 | 5.8 | 84 | 49 |
+| Three runs each | `2716340f`, with LZ4 | `084db0e2`, by column |
+| --- | --- | --- |
+| History p99, ms | 1.66; 1.38; 1.41 | 1.34; 1.23; 1.34 |
+| Disk reads in thousands: warm-up | 306; 219; 242 | 210; 152; 176 |
+| Disk reads in thousands: measurement, with 670,000 reads | 65; 39; 48 | 38; 32; 36 |
+| After the one load: view files; projector files, MiB | 3,181; 1,650 | 1,408; 1,065 |
+| Bytes that the kernel wrote per order in that load, one copy | 1,405 | 1,092 |
+| Reviews loaded per second | 208,000 | 155,000 |
 
-The misses are still falling, because each run reads fewer histories than there are customers. The latencies say little: the machine's load average was about 200, and writes were as slow. Two runs that repeated the keys of the first held all limits, which proves nothing.
+All six runs held every limit. On an oversubscribed machine, the same experiment gave a p99 of 6 to 342 ms, with writes as slow as reads.
+
+## The load became slower
+
+A load of 253 million orders on 24 machines took about 690 s with these changes and others of the same day, and 391 s before. The cause is not established. On three nodes the load is 15 to 23% slower, of which the
+[checksums](table-checksums.md) explain about 4%. We suspect compression for the rest. In the large load most output also stayed on two to four of the eight projector partitions. Repeat that load before the one of 2 billion orders.
 
 ## What is not done
 
 - **Random insertions into an index that exceeds memory** cost a read and a write of one chunk each, on one checkpoint thread per replica. That slows a load or a build of `seller_dashboard`, but not of `order_history`, whose rows
   arrive by customer. The remedy is to sort the backlog on disk and merge it in key order.
 - **A projector keeps the whole output of a build** until every replica has stored it, because a stage has no checkpoint within a cut. That is the largest item of a rebuild.
-- **Retention still follows memory.** A node keeps 16 bytes of log per byte of its index memory, about 18 GB here, and the controller 64 MiB of cuts, about 40 minutes. Neither limits this run unless the rebuild is very slow. No job depends on the 60-minute pin
+- **Retention still follows memory.** A node keeps 16 bytes of log per byte of its index memory, about 18 GB on a machine of 32 GiB, and the controller 64 MiB of cuts, about 40 minutes. Neither limits this run unless the rebuild is very slow. No job depends on the 60-minute pin
   of a transaction any more.
 - **Product rows are repeated in every partition.** They are half of the views' disk and a third of the memory that pages need.

@@ -1,13 +1,12 @@
 package io.lockstep.testing.simulator;
 
-import java.nio.ByteBuffer;
-import io.lockstep.runtime.DiskFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamMessage;
+import io.lockstep.runtime.DiskFile;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.simulation.SimulatedDisk;
@@ -17,6 +16,7 @@ import io.lockstep.testing.StoredText;
 import io.lockstep.testing.simulator.SqlClient.Response;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;

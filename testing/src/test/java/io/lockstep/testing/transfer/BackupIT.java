@@ -1,9 +1,9 @@
 package io.lockstep.testing.transfer;
 
-import com.google.common.io.MoreFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.TestCluster;
 import io.lockstep.testing.session.SqlSession;
