@@ -390,6 +390,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [A rebuilt index was quarantined again](bugs/views/quarantine-of-a-rebuilt-index.md)
 - [Readiness with a view that cannot be rebuilt](bugs/views/readiness-with-an-unbuildable-view.md)
 - [A repeated lookup column ended a node](bugs/views/repeated-lookup-column.md)
+- [A view replica copied the same checkpoint without end](bugs/views/endless-checkpoint-copies.md)
 - [Long rebuilds delayed the repair of a failed index](bugs/views/starved-repairs.md)
 - [Two leads that showed no bug](bugs/views/unconfirmed-view-leads.md)
 - [One row blocks a view, and views exhaust the heap](bugs/views/views-blocked-by-data.md)

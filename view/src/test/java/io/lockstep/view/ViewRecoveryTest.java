@@ -125,6 +125,25 @@ class ViewRecoveryTest {
     }
 
     @Test
+    void copiesANewerCheckpointIfTheProjectorLostTheFramesAfterTheLastOne() {
+        var views = new SimulatedViews(1, LARGE_MEMORY_BYTES);
+        SimulatedNode node = views.simulation.node(0);
+        VIEW_NODE_IDS.stream()
+                .skip(2)
+                .forEach(nodeId -> views.simulation.node(nodeId).crash());
+        for (int round = 0; round < 2; round++) {
+            views.writeCut(10);
+            long lastCut = views.writeCut(10);
+            views.awaitLatestCut(1);
+            views.projector.dropThrough(lastCut);
+            node.crash();
+            node.restoreStorage(SimulatedNode.StorageImage.EMPTY);
+            views.startViewNode(0);
+            views.awaitLatestCut(0);
+        }
+    }
+
+    @Test
     void logsEmptyCutsRarelyAndResumesAfterThem() {
         var views = new SimulatedViews(1, LARGE_MEMORY_BYTES);
         Set<Long> checkpointCuts = new HashSet<>();

@@ -65,6 +65,9 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     /** How long after a sibling's last request this replica keeps projectors from dropping the frames that it needs. */
     private static final long TRANSFER_HOLD_NANOS = SECONDS.toNanos(15);
 
+    /** So many transfers of one checkpoint suggest that a projector has lost the frames after it. */
+    private static final int MAX_TRANSFERS_PER_CHECKPOINT = 8;
+
     /** The encoded and decoded record, and the items from which the directory is built. */
     private static final int HEAP_BYTES_PER_ROOT_BYTE = 8;
     /** A page of a sibling's checkpoint, its entries, and the buffer from which they are written. */
@@ -107,6 +110,8 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     private long holdUntilNanos;
     private long reportedCheckpointCut = ReplicaProgress.NO_CUT;
     private int copyAttemptCount;
+    private @Nullable StreamPosition transferredPosition;
+    private int transferCount;
 
     public ViewReplica(ReplicaContext context, DataflowDefinition definition, int partition) {
         this.context = context;
@@ -230,6 +235,11 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         if (!isReady) {
             running.requestCheckpoint();
             return Optional.empty();
+        }
+        transferCount = position.equals(transferredPosition) ? transferCount + 1 : 1;
+        transferredPosition = position;
+        if (transferCount % MAX_TRANSFERS_PER_CHECKPOINT == 0) {
+            running.requestCheckpoint();
         }
         return Optional.of(new CheckpointTransfer.Reader(store.getBlocks()));
     }
