@@ -8,7 +8,7 @@ import io.lockstep.shard.change.RowKey;
 import io.lockstep.storage.ByteSlice;
 import java.util.List;
 
-/** The changes that undo a sequence of log entries: for each row, its first before image. One thread uses it at a time. */
+/** The changes that undo a sequence of log entries: for each row and index entry, its first before image. One thread uses it at a time. */
 final class UndoImages {
     private final int shardId;
     private final ChangeBuffer images = new ChangeBuffer();
@@ -26,7 +26,7 @@ final class UndoImages {
         RowChangeCursor found = new RowChangeCursor();
         for (LogEntry entry : entries) {
             RowChangeCursor change = new RowChangeCursor(entry.payload());
-            while (images.getSizeBytes() - previousBytes <= maxBytes && change.next()) {
+            while (images.getSizeBytes() - previousBytes <= maxBytes && change.nextIncludingIndexEntries()) {
                 key.setToChange(shardId, change);
                 if (images.find(key, images.getEndPosition(), found) == ChangeBuffer.NOT_FOUND) {
                     images.add(key, null, change.getBefore(before));
