@@ -9,7 +9,7 @@ are far larger per order, and because 30 million products change the miss rates 
 
 We first planned 48 machines of eight cores. Only 24 GB of their 32 GiB disks turned out to be free for the data, which does not hold a rebuild. 64 machines of six cores have a third more disk, but repeat the product rows
 more often, so that 7% of what pages need does not fit in memory. We chose them because a full disk stops the run, whereas a miss usually hits the operating system's cache. The schedule has run only on three local nodes with
-little data, and with 24 view partitions.
+little data.
 
 ## Measurements
 
