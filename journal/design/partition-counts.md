@@ -21,10 +21,19 @@ CPU time per read for view maintenance and forwarding. It assumes 13.3 reads per
 | One partition, us | 4 to 7 | 5 to 10 | 7 to 14 | 14 to 27 |
 | One for three nodes, us | 7 to 9 | 9 to 11 | 10 to 12 | 11 to 13 |
 
-So partitioning from six nodes on costs a stock driver at most 4 us, or 9%, and holds the most data. These are estimates from separate measurements.
+From that we first partitioned from six nodes on, expecting a loss of at most 9%. **The measurement disagreed.** Six nodes shared eight cores of a busy machine, at 28,000 reads/s and 2,100 writes/s on 220,000 orders.
+The settings alternated three times on one cluster, with 10 s of measurement each, about 30 s after the change.
+
+| Cores of all nodes | One partition of each kind | Two |
+| --- | --- | --- |
+| Stock connections | 2.0, 2.4, 2.3 | 3.4, 3.1, 4.1 |
+| Routed | 1.8, 2.5, 2.1 | 2.9, 2.8, 2.9 |
+
+The estimate omits the fixed costs of each exchange and each batch of forwarded reads, which dominate far below saturation. So **clusters of fewer than twelve nodes keep one partition.** Twelve is where the estimate breaks even;
+we have not compared the counts there, nor at saturation.
 
 **As many projector partitions, rounded down to a power of two.** That divides the 64 shards and every span evenly. The count is the parallelism of a build. Its price on one pair is a fixed cost per partition and cut,
-which made 8 partitions three times as expensive as one on a lightly loaded node. So clusters of up to five nodes keep one.
+which made 8 partitions three times as expensive as one on a lightly loaded node.
 
 **A count changes only when it would double, or when its partitions no longer have two nodes each**, and only after a minute without a change of the nodes. Dead nodes count until they are removed: a failure must not start a rebuild of everything.
 
@@ -32,5 +41,5 @@ The replica counts needed no change. Views already divide all nodes among their 
 
 ## What remains
 
-- The counts ignore the size of the machines and of the data. Views that outgrow a third of the memory are read from disk, where two replicas of more partitions would hold half as much again.
+- The counts ignore the size of the machines and of the data. Six to eleven nodes whose views outgrow one node read them from disk until an operator partitions them. That case should split by itself, from sizes that the replicas report.
 - An upgraded cluster keeps its counts, because its stored 1 may have been chosen by an operator.

@@ -69,9 +69,10 @@ Killing the node with the most projector state refused no request: only its own 
 - **Replacing any pair that was marked slow.** A home can be slow from its own load, and a mark outlasts its cause. One run moved a replica twice for nothing. Only stalls of the machine count now.
 
 - **Doubling was too slow for a bulk load**, which fell from 790,000 to 424,000 rows/s on 24 machines. Each doubling took 30 s, and the throttled load hid the demand of all dataflows but the slowest. Throttled writes now spread all of them at once.
+  That may not be the whole cause: a later load of 253 million orders was no faster after an operator had spread everything, when cuts had also become twice as frequent.
 - **Four dataflows contracted together**, and their copies raised the page p99 to 300 to 600 ms for 40 s. They now move one partition at a time.
 - **55% of a core was still too high.** Loops at 45% waited for a core during another 35 to 43% of the time. The threshold is now 40%; measuring that wait itself would be better.
 - **Keeping a single partition off the controller's voters.** On five nodes, its pair was then the two nodes whose loss the cluster otherwise survives, and `DelayedShardIT` stopped. Larger clusters still avoid the voters. There, losing both nodes of a
   pair stops its views until a rebuild, which starts after 15 s and needs a leader for every shard.
 
-The three corrections before the last have not run on separate machines.
+The three corrections before the last have not run on separate machines. During one move in a bulk load there, two replicas of a stage lost their input and recovered by a copy. The cause is unknown.

@@ -25,7 +25,7 @@ class AutomaticPartitionsTest {
     private Plan tableScan;
 
     @ParameterizedTest
-    @CsvSource({"3, 1, 1", "5, 1, 1", "6, 2, 2", "11, 3, 2", "24, 8, 8"})
+    @CsvSource({"3, 1, 1", "6, 1, 1", "11, 1, 1", "12, 4, 4", "17, 5, 4", "24, 8, 8"})
     void countsFollowTheNodes(int nodeCount, int viewCount, int projectorCount) {
         startCluster(nodeCount, _ -> ControllerCluster.ALL_ROLES);
 

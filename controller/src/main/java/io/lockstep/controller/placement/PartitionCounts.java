@@ -10,6 +10,9 @@ import java.util.List;
 public final class PartitionCounts {
     private static final int NODES_PER_PARTITION = 3;
 
+    /** On six nodes, two partitions took a third more CPU time than one, for forwarded reads and exchanges. */
+    private static final int MIN_PARTITIONED_SERVER_COUNT = 12;
+
     /** The messages of an exchange grow with the square of the count. */
     private static final int MAX_PROJECTOR_PARTITIONS = 32;
 
@@ -34,6 +37,10 @@ public final class PartitionCounts {
                 Math.min(servers.size() / NODES_PER_PARTITION, projectorHostCount / settings.projectorReplicas()),
                 1,
                 Math.min(MAX_PROJECTOR_PARTITIONS, settings.shardCount())));
+        if (servers.size() < MIN_PARTITIONED_SERVER_COUNT) {
+            viewCount = 1;
+            projectorCount = 1;
+        }
         return metadata.dataflows().isEmpty()
                 ? settings.withChosenPartitions(viewCount, projectorCount)
                 : settings.withChosenPartitions(
