@@ -74,10 +74,18 @@ two client changes. Three runs each alternated on a 32-core virtual machine, who
 Detection is twice as fast, and token reads improve when the run is quiet. **The p99 of the whole step did not improve reliably.** Two runs with the changes, and one without, had spikes of 50 to 250 ms that
 do not coincide with the faults. In the second, the independent cluster beside it was slow too. We did not find the cause. In the first, two healthy nodes were marked during such a spike.
 
+### The fault schedule
+
+[Its table](../../docs/guarantees.md#measured-recovery) has one run on twelve nodes. A throttled node was at half of its share after 0.4 to 0.9 s, and at zero after 2.4 to 3.8 s. No other node moved, except when the controller's leader was throttled: its
+successor was then marked for its own delay, and the controller moved twice.
+
+The worst case was a return with an empty disk. The two other nodes of its trio were marked for their delay, presumably from serving its copies, and fell to zero. **The clients then sent all reads of their partition to the new node** as soon as it was no longer `slow`:
+the page p99 rose to 428 ms in the seconds after that. Clients now avoid slow nodes only while those are at most half of the candidates, which we have not measured. View checkpoints are still served at full priority.
+
 ## A slow disk
 
 With fsyncs of 100 ms, a leader handed over after 6.8 s, because its mean came from fixed windows of 5 s. `SyncTimeMonitor` now keeps a moving mean, and needs it above 50 ms for 3 s.
-A test requires that 2 s of slow fsyncs move nothing.
+A test requires that 2 s of slow fsyncs move nothing. Under load, writes queue meanwhile, and the longest took 4 s.
 
 ## A shard without a majority
 

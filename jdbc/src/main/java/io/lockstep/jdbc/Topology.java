@@ -107,9 +107,7 @@ final class Topology {
                         address -> address.isPresent() && failedAddresses.getIfPresent(address.get()) == null),
                 Optional::orElseThrow);
         long nowNanos = System.nanoTime();
-        return NodeLatency.listResponsive(
-                        candidates, address -> getLatency(address).estimateNanos(nowNanos))
-                .stream()
+        return NodeLatency.listResponsive(candidates, this::getLatency, nowNanos).stream()
                 .findFirst();
     }
 

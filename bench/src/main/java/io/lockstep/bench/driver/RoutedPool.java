@@ -99,8 +99,7 @@ final class RoutedPool implements RequestPool {
             pools = listConnected(poolsByHost.values());
             Collections.rotate(pools, rotation++);
         }
-        for (HostPool pool :
-                NodeLatency.listResponsive(pools, candidate -> candidate.latency.estimateNanos(nowNanos))) {
+        for (HostPool pool : NodeLatency.listResponsive(pools, candidate -> candidate.latency, nowNanos)) {
             pool.sendRequests(partition.backlog(), nowNanos);
         }
     }

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Estimates how long one node takes to answer a read. Thread-safe. See journal/design/replica-choice.md. */
@@ -20,14 +20,21 @@ public final class NodeLatency {
     /** A node that the cluster reports as slow gets reads only once the others need about half of this time. */
     private static final long SLOW_NODE_NANOS = MILLISECONDS.toNanos(100);
 
-    private boolean isSlow;
+    private volatile boolean isSlow;
     private double averageNanos;
     private long progressNanos;
     private int inFlightCount;
 
     /** Returns the {@code candidates} that are not much slower than the fastest, in their order. */
-    public static <T> List<T> listResponsive(List<T> candidates, ToDoubleFunction<T> estimator) {
-        double[] estimates = candidates.stream().mapToDouble(estimator).toArray();
+    public static <T> List<T> listResponsive(List<T> candidates, Function<T, NodeLatency> getLatency, long nowNanos) {
+        List<NodeLatency> latencies = candidates.stream().map(getLatency).toList();
+        // A minority could not carry the reads of the others.
+        boolean avoidsSlowNodes =
+                2 * latencies.stream().filter(latency -> latency.isSlow).count() <= latencies.size();
+        double[] estimates = latencies.stream()
+                .mapToDouble(latency -> Math.max(
+                        latency.estimateNanos(nowNanos), avoidsSlowNodes && latency.isSlow ? SLOW_NODE_NANOS : 0.0))
+                .toArray();
         double limitNanos = TOLERANCE_FACTOR * Arrays.stream(estimates).min().orElse(0) + TOLERANCE_NANOS;
         return IntStream.range(0, estimates.length)
                 .filter(index -> estimates[index] <= limitNanos)
@@ -37,7 +44,7 @@ public final class NodeLatency {
 
     public synchronized void recordStart(long nowNanos) {
         if (inFlightCount == 0) {
-            averageNanos = getMeasuredNanos(nowNanos);
+            averageNanos = estimateNanos(nowNanos);
             progressNanos = nowNanos;
         }
         inFlightCount++;
@@ -50,16 +57,12 @@ public final class NodeLatency {
     }
 
     /** Takes the column {@code slow} of {@code lockstep.nodes}. */
-    public synchronized void setSlow(boolean value) {
+    public void setSlow(boolean value) {
         isSlow = value;
     }
 
-    public synchronized double estimateNanos(long nowNanos) {
-        return Math.max(getMeasuredNanos(nowNanos), isSlow ? SLOW_NODE_NANOS : 0.0);
-    }
-
     /** A node with reads in flight is at least as slow as the time since its last response, which exposes a pause. */
-    private double getMeasuredNanos(long nowNanos) {
+    private synchronized double estimateNanos(long nowNanos) {
         long elapsedNanos = Math.max(0, nowNanos - progressNanos);
         return inFlightCount > 0
                 ? Math.max(averageNanos, (double) elapsedNanos)

@@ -41,12 +41,22 @@ class NodeLatencyTest {
         assertThat(countPreferredReads(1, MILLISECOND)).isOne();
     }
 
+    @Test
+    void slowNodesAreAvoidedOnlyWhileTheyAreNoMajority() {
+        NodeLatency third = new NodeLatency();
+        List<NodeLatency> nodes = List.of(preferred, alternative, third);
+        preferred.setSlow(true);
+        assertThat(NodeLatency.listResponsive(nodes, node -> node, nowNanos)).containsExactly(alternative, third);
+
+        alternative.setSlow(true);
+        assertThat(NodeLatency.listResponsive(nodes, node -> node, nowNanos)).isEqualTo(nodes);
+    }
+
     private int countPreferredReads(int readCount, long preferredLatencyNanos) {
         int preferredCount = 0;
         for (int i = 0; i < readCount; i++) {
             long startNanos = nowNanos;
-            NodeLatency chosen = NodeLatency.listResponsive(
-                            List.of(preferred, alternative), node -> node.estimateNanos(startNanos))
+            NodeLatency chosen = NodeLatency.listResponsive(List.of(preferred, alternative), node -> node, startNanos)
                     .get(0);
             chosen.recordStart(startNanos);
             nowNanos += chosen.equals(preferred) ? preferredLatencyNanos : MILLISECOND;
