@@ -75,4 +75,11 @@ Killing the node with the most projector state refused no request: only its own 
 - **Keeping a single partition off the controller's voters.** On five nodes, its pair was then the two nodes whose loss the cluster otherwise survives, and `DelayedShardIT` stopped. Larger clusters still avoid the voters. There, losing both nodes of a
   pair stops its views until a rebuild, which starts after 15 s and needs a leader for every shard.
 
-The three corrections before the last have not run on separate machines. During one move in a bulk load there, two replicas of a stage lost their input and recovered by a copy. The cause is unknown.
+## What remains
+
+The three corrections before the last have not run on separate machines. A [later full-size run](time-table.md) without them, on slower machines, showed that **moves under load are the weak part of this design**:
+
+- Most of its refused writes, 3.8% of all, fell into the times when dataflows were spreading. A new replica competes with the overload that it should end.
+- `product_page` contracted during a minute without writes. When the load had returned and one node of its pair was killed, the other was 6 to 10 s behind, and page reads stopped for 30 s. So losing a projector is free only
+  while its sibling keeps up alone. A contraction should be judged by the peak load of the last hour, not of the last minute, and a set should count as overloaded when either replica lags.
+- Stages of moving partitions lost their exchange input ("no longer has the cut") and had to copy again, some repeatedly. We suspect that the retained cut, which ignores a replica while one of its stages is copying, passes the checkpoints of its other stages.
