@@ -85,6 +85,21 @@ and Lockstep was cold in the first rows: its single value took 16 ms there and 4
 Without a hot row, 1, 2 and 10 values gave 1,309, 798 and 780/s, against PostgreSQL's 5,090, 6,213 and 2,335/s. The target was twice the latency and half the throughput of one value. Two values
 miss both in the table. The wait for a cut is the likely cause; a direct acknowledgement of the prepares by the controller would shorten it.
 
+**Latency, measured again** at commit 0b1b4411, with each system alone on six cores and Lockstep warmed up for 30 s. These are one client's medians, as the median of three runs
+with `DURATION=1 ACCOUNTS=200000`. PostgreSQL 15 has no replica.
+
+| Values | `read_consistency = 'latest'` | `'session'` | PostgreSQL |
+| --- | --- | --- | --- |
+| 1 | 1.7 ms | 1.6 ms | 0.4 ms |
+| 2 | 3.8 ms | 3.0 ms | 0.4 ms |
+| 10 | 7.4 ms | 5.3 ms | 0.7 ms |
+| 1, always the same | 1.4 ms | 0.9 ms | 0.4 ms |
+| 2, the last one always the same | 3.0 ms | 2.7 ms | 0.4 ms |
+| 10, the last one always the same | 7.7 ms | 5.3 ms | 0.7 ms |
+
+Two values take 1.9 to 3 times as long as one, so the target is mostly missed. These runs gave no throughput: most of Lockstep's cells with 256 clients counted no transaction, probably
+because opening 256 connections with passwords used up the second. Repeat them with `DURATION=10`.
+
 ## What the checker found
 
 A reference check took a short cut when the parent happened to be on the child's own shard: it read the row without a lock or a request, and so missed a parent that a committed
