@@ -1,7 +1,107 @@
 # Where the time goes
 
-The main job is 2 million reads/s and 150,000 writes/s on 24 machines of eight cores. This entry has its table for d454a023, a smaller one
-for the changes since, and what stands in the way. [Measuring a cluster](../../docs/measuring.md) describes the command that prints such tables.
+The main job is 2 million reads/s and 150,000 writes/s on 24 machines of eight cores, with 253 million orders. **It is served, but no run has held the limits.** This entry has the latest tables, what stands in the way, and then the earlier tables.
+[Measuring a cluster](../../docs/measuring.md) describes the command that prints them.
+
+## Before and after, at full size
+
+The questions were which limits hold and which stage waits, with the stolen time of 24 hosts, 23,000 write connections and real links. One machine shows none of these.
+
+Each run had a new cluster of 24 servers and 32 generators, and each step ran once. **The clusters differed more than the builds, so the columns show where the time goes, and not what a change gained.** [Fewer packets](packet-budget.md) has the variants that alternated.
+
+| | Before: 2716340f | Trial: 41a9f8c4 | After: ace1ebfd |
+| --- | --- | --- | --- |
+| Million orders loaded | 253 | 53 | 253 |
+| Settings | 8 view and 8 projector partitions | `session`, and temporary switches | `session`; see the load below |
+| Processors | With AVX-512 | With AVX-512 | Some or all without it. The same reads took 1.7 times the trial's CPU time, on more data |
+| Round trip at the start, ms | 1.8 | 1.9 | 5.2, perhaps disturbed: `SELECT 1` later took 3.8 |
+| Stolen share at 100%: median; 90%; worst | 0.11; 0.29; 0.50 | 0.05; 0.12; 0.32 | 0.02; 0.05; 0.06 |
+
+Latencies are p50 / p99 in ms over all generators. The least counts round trips of 1.9 ms: one and half a read batch for a page, two for a write, and three and half a cut interval for a token read.
+
+| Build; share of the load | History | Write | Token read | `SELECT 1` | Errors | Node cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| *Least; limit* | *4.4; 37* | *3.8; 52* | *8.7; 52* | *1.9* | *0.01%* | *9 at 100%* |
+| Before, 25% | 10 / 457 | 21 / 2,097 | 111 / 1,090 | 6.9 / 120 | 27,295 | 46 |
+| After, 25% | 10 / 63 | 20 / 81 | 38 / 75 | 6.6 / 51 | 0 | 50 |
+| Before, 50% | 15 / 285 | 42 / 2,064 | 155 / 532 | 13 / 128 | 4,028 | 57 |
+| Trial, 50% | 8.8 / 158 | 16 / 197 | 34 / 217 | 5.3 / 73 | 272 | 54 |
+| After, 50% | 11 / 68 | 23 / 152 | 56 / 133 | 7.7 / 53 | 0 | 67 |
+| Before, 100% for 90 s | 27 / 2,114 | 131 / 10,027 | 226 / 651 | 20 / 155 | 676,676 timeouts | 76 |
+| Trial, 100% for 120 s | 9.9 / 1,163 | 20 / 774 | 47 / 220 | 6.4 / 99 | 61,436 timeouts | 67 |
+| **After, 100% for 600 s** | **24 / 135** | **77 / 5,997** | **178 / 754** | 20 / 100 | 1.5 million timeouts, and 3.8% of the writes refused | 95 |
+| After, only the reads of 100% | 7.7 / 55 | | | 3.8 / 38 | 0 | |
+| After, 50% with `latest` | 53 / 2,343 | 135 / 469 | 23 / 1,884 | 10 / 80 | 4,888 refusals | |
+
+In the ten minutes, product pages had a p99 of 1.8 s, and 99% of the refusals fell in the first five, while dataflows were spreading. The trial's tails are those of a few starved generators: on the median one, pages had a p99 of 58 ms, writes 151 and `SELECT 1` 50.
+None of the last run's 1.9 billion checked reads was wrong.
+
+| Mean stage at 100%, ms: median; 90%; slowest machine | Before | Trial | After |
+| --- | --- | --- | --- |
+| `round` | 2.7; 3.0; 3.3 | 2.8; 3.0; 3.1 | 9.8; 11; 12 |
+| `commit` | 30; 59; 62 | 9.3; 12; 13 | 46; 66; 70 |
+| `report`, of which `cut` | 97; 122; 128, of which 55 | 22; 25; 26, of which 9 | 55; 63; 65, of which 25 |
+| `apply` | 133; 146; 173 | 33; 35; 35 | 81; 85; 88 |
+| Writes that wait for admission, and for how long | 38%; 95 | 3%; 18 | 19%; 36 |
+
+| The 192 cores at 100% | Computing | Sending: the nodes' kernel time; the tunnels | Disk wait | Stolen | Idle | Peer frames/s | Packets/s, in and out |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 58 | 18; 31 | 2 | 28 | 53 | 168,000 | |
+| Trial | 53 | 15; 37 | 1 | 13 | 71 | 115,000 | 1.2 million |
+| After | 78 | 18; 38 | 1 | 5 | 50 | 103,000 | 1.3 million |
+
+**Why the last were last.** Before, they were slow machines: both nodes of one projector pair, and two of three controller voters. After, hardly any time was stolen, and the last had more work: shards committed in 46 to 70 ms on the twelve machines with the
+busiest projectors, and in 19 to 31 on the others. The write tail of seconds is the queue of such a leader's clients, each of whose connections carries one write at a time.
+
+| Long job, s | Took | Least | Servers done: half; 90%; last | Node cores; idle |
+| --- | --- | --- | --- | --- |
+| Load, before | 391 | 21 | 376; 376; 376 | 77; 70 |
+| Load, after | **717** | 21 | 690; 695; 700 | 71; 83 |
+| `verify` of 303 million orders, before | 103, all equal | 6 | 79; 79; 84 | 56; 117 |
+| `verify` of 448 million orders, after all faults | 80, all equal | 9 | 74; 79; 79 | 107; 73 |
+
+The load became slower, also on the trial's machines (424,000 orders/s against 790,000). It made 500 cuts a second instead of 270, because the interval counts entries and not bytes, and the controller now commits faster. We infer that smaller cuts combine fewer changes of each aggregate. On one machine, halving the cuts
+saved 12% of the CPU time, in one pair of runs. After 6.5 minutes we set `projector_partitions = 8` by hand, and back to 0 after the load, because one node's disk was filling with [uncompressed output](three-node-capacity.md#the-loss-against-d454a023-is-real). That did not make it faster.
+
+### Faults
+
+The last run had them at 75% of the load, where 0 to 15% of the writes failed anyway, so small costs are hidden.
+
+| Fault | Result |
+| --- | --- |
+| A projector node is killed for 20 s | **97% of all page reads timed out for 30 s**, and up to 70% of the writes were refused. It was ready 67 s after its start. Before, at 50%, only its own connections had failed |
+| A node pauses for 10 s | Its own requests failed or waited. The page p99 reached 3.3 s, and the median stayed |
+| A projector node loses half of its CPU time for 30 s | Nothing above the background |
+| The controller's leader is cut off for 10 s | A new one led after 1.5 s. Its own connections failed, the token read p99 was 1.3 s in one window, and no write was refused |
+| A disk at 10 IOPS for 25 s | Nothing above the background |
+| A node returns with an empty disk | The page p99 was 1.1 s for 12 s. **It was not ready after 85 s** |
+| It then loses its power, and its unsynced writes | It was ready 67 s after its start. Three reads of this step failed with `72000` |
+
+We infer the cause of the first row from logs and samples. In a minute without writes, `product_page` had begun to contract onto one pair, 16 s before a node of that pair was killed. The other was 6 to 10 s behind, with 90% of its cores busy.
+Beyond 5 s of lag a session no longer prefers that view's cut, so every pipelined connection waited for the view at each of its reads. An earlier build collapsed in the same way at 100%, from a lag of under a second.
+
+### Stock connections
+
+| Unpipelined reads/s offered | Served | History, ms | Peer frames per read |
+| --- | --- | --- | --- |
+| Before: 300,000 to any node | 185,000 | 10 s, which is the timeout | 2.9 |
+| Trial: 300,000 to any node | 302,000 | 19 / 85 | 0.7 |
+| After: 900,000 through a gateway on each generator, whose cores were 77% busy | 870,000 | 5,276 / 10,093 | 0.3 |
+
+The last run's direct steps did not start, because one node was still recovering.
+
+## What stands in the way
+
+1. **The machines' network.** Each sends all packets through one thread, which 25,000 packets/s each way nearly fill. With the reads alone, `SELECT 1` has a p99 of 38 to 67 ms, so the page limit cannot hold on these machines. With writes its median is 6 to 20 ms, and a token read
+   crosses about eight links. By our estimate three quarters of the packets are now the clients'.
+2. **Projectors share machines with shards and reads.** Those machines commit in twice the time. They should lead fewer shards, or be machines of their own.
+3. **Moves of projector state under load.** Dataflows contracted at 25% of the load and needed ten minutes at 100% to spread again. The copies filled links until peer connections timed out. ec1040a9 [changes both rules](projector-spans.md) and has not run at this size.
+   A move should also keep the old pair until both new replicas keep up.
+4. **A view that lags by over 5 s stops the other views' reads** on each pipelined connection that reads it.
+5. **The controller moves too often**: its leader changed eight times in the ten minutes, and each change delays the cuts.
+6. **The load's cuts are too small**, and [each index repeats state](shared-state.md).
+
+Not run: a second ten minutes, several hundred small machines, and fewer than 24.
 
 ## d454a023 at full size
 
@@ -28,7 +128,7 @@ At 100%, of 192 cores 68 computed, 50 sent (17 in the nodes, 33 in the network's
 every cut waited for the slowest projector three times, lag lengthened the cut interval, slow machines kept their shards, and a node's shards shared one loop.
 The load took 384 s against a least of 35, and `verify` had not finished after 1,310 s.
 
-## Twelve machines of four cores
+## Twelve machines of four cores, between d454a023 and 2716340f
 
 The question for separate machines was which stage waits on shared hosts, and what each change does there. One machine shows neither stolen time nor a real network.
 Both clusters had 4 view and 4 projector partitions, four generators, and 30,000 writes/s with 183,000 reads/s. That is 80% of the full load's writes per core, and 37% of its reads.
@@ -72,7 +172,7 @@ At that round trip, writes and token reads have a limit of 51 ms. Both held it i
 Our first attempt ran each variant once, for 20 s, on the first cluster. It showed the new code with a write p99 of 6.7 s and the old with 56 ms. The cause was a machine that lost
 60% of its CPU time and still led shards in the one step but not in the other. **On shared machines, only variants that alternate within seconds can be compared.**
 
-## Three nodes on one machine
+## Three nodes on one machine, at 803162ea
 
 This checks what all the changes together cost where no machine is slow. Three nodes shared six cores, with 40,000 customers and a best seller of 600,000 orders. The client was that of d454a023 for both.
 Each run saturated the nodes for 30 s after 40 s of warm-up, then sent 150,000 operations/s for 15 s, and ended with `verify` of 4.4 to 5.2 million orders. The runs alternated.
@@ -83,23 +183,4 @@ Each run saturated the nodes for 30 s after 40 s of warm-up, then sent 150,000 o
 | 803162ea | 371,876; 348,969; 315,092 | 4.0; 9.7; 4.5 | 9.2; **27.3**; 13.1 | 11.0; 10.9; 11.7 | 0.3; 31; 41 |
 
 The median throughput is 5% lower, and one run missed the write limit. The host disturbed both slower runs of the new commit, and the undisturbed one equals the best old ones. So these runs neither show a loss nor rule out
-one of a few percent. No answer was wrong.
-
-## What stands in the way
-
-1. **Slow leaders and slow voters.** In the first cluster they decided every tail. A cut is one Raft commit on three machines, whatever the cluster's size.
-2. **`report` is now as long as all the projection.** It is a report timer, a hop, half a cut interval, a commit and another hop. The controller shares its loop and its log with a shard lane,
-   so its messages still queue behind data.
-3. **Starved generators.** One of four lost 29 to 60% of its CPU time. Check the table of generators before a long run, and replace those.
-4. **Partition counts are still set by hand.** By these tables, projector partitions should be as few as hold the state in memory and keep a loop below half of a core, and at most 8, above which streams
-   are no longer redundant. View partitions should be as few as fit the views in memory. Both rules need the sizes that replicas report, and are untested.
-5. **Each index still computes its own aggregates and product table.** See [reading ahead](projector-read-ahead.md#what-remains).
-
-The local cluster of `bench/schedules/noisy.toml` has only run in small forms. Its one full-size trial timed out without output, after a race at start-up that is now fixed. Whether it shows the latencies above is unknown.
-
-## The question for 2716340f at full size
-
-Redundant streams, parent keys, pacing, failover and atomic commit were each measured on at most twelve machines and 8 million orders. Which limits hold with all of them on 24 machines
-and 250 million orders, and which stage waits there? Only that size has the stolen time of 24 hosts, 23,000 write connections and projector state beyond the caches.
-
-Then, on the same kind of cluster with 50 million orders: what do the shared link and the longer rounds each gain, do the new placements carry the full load, and what latency does the network have with the reads alone?
+one of a few percent. No answer was wrong. [A later comparison](three-node-capacity.md) has more runs.
