@@ -46,8 +46,9 @@ of a busy machine. The two changes were not measured separately.
 
 Starting each worker at a random position would scale further, but would return a later job while an earlier one is free.
 
+A first version skipped a row whose key changed during the wait; it [now scans again](moved-rows.md).
+
 ## Differences that remain
 
 - A lock covers all rows of a value.
-- With `LIMIT`, a row whose primary key changes during the wait is skipped, where PostgreSQL follows it.
 - A scan locks its tables under the values that the transaction already holds. So the scan of `SKIP LOCKED` can wait for job 7 in a transaction that has written customer 7.
