@@ -38,6 +38,10 @@ We rejected the duration of the previous fan-out, which says nothing about anoth
 The estimate covers only the running fan-out. A read that also needs the next one waits until that has started. The longest reads below may have had another cause, which we fixed after these runs:
 the estimate ignored a read whose cut was skipped, although it needs the end of that span.
 
+The estimate also ignored the rebuild that starts beside a step of 20 s. A read with a timeout of ten minutes was refused for an estimate of 885 s, although the
+join had been corrected and a rebuild would have answered it within half a minute. Only timeouts of up to 20 s are now judged by the estimate. We rejected dropping the estimate while a rebuild runs,
+because each short read of a join that stays exploded would then hold its connection for the whole timeout.
+
 ## Measurements
 
 One node of 8g on four cores of a busy machine, with 4 million orders, 3 million of one product, and the views sorted and filtered by price, all flat. One run each.

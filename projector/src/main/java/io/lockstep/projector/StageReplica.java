@@ -1,5 +1,6 @@
 package io.lockstep.projector;
 
+import static io.lockstep.protocol.cluster.ReplicaFailures.SLOW_STEP_SECONDS;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -50,7 +51,6 @@ import org.slf4j.LoggerFactory;
 final class StageReplica implements OperatorResources {
     private static final Logger LOG = LoggerFactory.getLogger(StageReplica.class);
     private static final long COPY_RETRY_NANOS = MILLISECONDS.toNanos(500);
-    private static final int SLOW_STEP_SECONDS = 20;
 
     private final StageId id;
     private final DataflowDefinition definition;

@@ -10,6 +10,9 @@ import java.util.Objects;
 public final class ReplicaFailures {
     private static final int MAX_MESSAGE_LENGTH = 400;
 
+    /** Once a step has run for this long, a rebuild starts beside it. */
+    public static final int SLOW_STEP_SECONDS = 20;
+
     /** Reported by a view replica that only lacks a recent enough state. */
     public static final SqlError INPUT_EXPIRED = create("its input is no longer retained");
 

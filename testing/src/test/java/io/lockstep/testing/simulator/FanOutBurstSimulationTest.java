@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.runtime.TuningConfig;
 import io.lockstep.testing.simulator.SqlClient.Response;
 import io.lockstep.testing.simulator.SqlClient.Statement;
@@ -146,6 +147,32 @@ class FanOutBurstSimulationTest extends ScriptedSimulationBase {
         long startNanos = simulation.nowNanos();
         assertThat(writer.query(READ_PAGE)).isEqualTo("ERROR 55P03");
         assertThat(simulation.nowNanos() - startNanos).isLessThan(MILLISECONDS.toNanos(20));
+    }
+
+    /** Simulated steps take no time, so REFRESH stands for the automatic rebuild of a slow step. */
+    @Test
+    void readWithALongTimeoutWaitsForTheRebuildThatOvertakesAFanOut() {
+        paddingLength = 1000;
+        createView(1, 1000, TuningConfig.DEFAULT);
+        limitViewRate(Duration.ofSeconds(100));
+        raisePrice();
+        runForSeconds(10);
+        writer.execute("DELETE FROM orders WHERE seller_id = 1 AND id > 1");
+        assertThat(writer.query(READ_PAGE)).isEqualTo("ERROR 55P03");
+        assertThat(writer.getErrorMessage()).contains("cannot catch up");
+
+        writer.execute("SET lockstep.wait_timeout = '1min'");
+        writer.sendQuery(READ_PRICES);
+        runForSeconds(1);
+        simulation.network().setInterceptor((_, destination, message) -> {
+            boolean isOfFanOut = destination.nodeId() >= VIEW_NODE_ID
+                    && message instanceof StreamMessage.Frames frames
+                    && frames.frames().stream().anyMatch(frame -> !frame.isLast());
+            return isOfFanOut ? null : message;
+        });
+        openSession(0).execute("REFRESH MATERIALIZED VIEW by_price");
+
+        assertThat(writer.awaitResult()).isEqualTo("1,1");
     }
 
     @Test

@@ -90,10 +90,14 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable, Replic
         return timeoutNanos - (router.loop.nowNanos() - startNanos);
     }
 
-    /** Returns whether a fan-out will outlast the timeout. Waiting for it would only occupy the client's connection. */
+    /**
+     * Returns whether a fan-out will outlast the timeout. Waiting for it would only occupy the client's connection. The
+     * estimate says nothing about a read that can wait for the rebuild which may overtake a slow step.
+     */
     private boolean exceedsTimeout() {
         long delayMillis = estimateDelayMillis();
         return delayMillis > 0
+                && timeoutNanos <= SECONDS.toNanos(ReplicaFailures.SLOW_STEP_SECONDS)
                 && MILLISECONDS.toNanos(delayMillis) > getRemainingNanos()
                 && router.cluster.isConnected();
     }
