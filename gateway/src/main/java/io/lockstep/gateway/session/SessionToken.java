@@ -127,8 +127,11 @@ public final class SessionToken implements SchemaContext.TokenState {
         return awaitPositions(NO_SHARD);
     }
 
-    /** Waits until a cut covers the token and {@code required}. */
+    /** Waits until a cut covers the token and {@code required}. A transaction that holds a cut never moves its token past it. */
     public LoopFuture<Void> awaitReadCut(CutCoverage required) {
+        if (session.transaction().isolation().getHeldSnapshot() != null) {
+            return LoopFuture.DONE;
+        }
         LoopFuture<Void> refresh = switch (required) {
             case TOKEN -> LoopFuture.DONE;
             case READ_CONSISTENCY -> session.freshness().refreshToken();

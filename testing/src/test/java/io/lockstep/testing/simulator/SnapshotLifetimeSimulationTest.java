@@ -30,6 +30,22 @@ class SnapshotLifetimeSimulationTest extends ScriptedSimulationBase {
         assertThat(result).isEqualTo("ERROR 34000");
     }
 
+    /** pg_dump locks its tables, reads the catalogs, and then copies the rows. */
+    @ParameterizedTest
+    @ValueSource(strings = {"latest", "session"})
+    void catalogReadKeepsTheCutOfAReadOnlyTransaction(String consistency) {
+        session.execute(
+                "SET lockstep.read_consistency = '" + consistency + "'",
+                "INSERT INTO orders VALUES (1)",
+                "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY",
+                "LOCK TABLE orders IN ACCESS SHARE MODE");
+        openSession(1).execute("INSERT INTO orders VALUES (2)");
+        runForSeconds(1);
+
+        assertThat(session.query("SELECT tablename FROM pg_tables")).isEqualTo("orders");
+        assertThat(session.query("TABLE orders")).isEqualTo("1");
+    }
+
     @Test
     void rollbackKeepsOlderCursors() {
         session.execute(
