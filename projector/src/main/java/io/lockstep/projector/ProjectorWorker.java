@@ -199,6 +199,7 @@ final class ProjectorWorker {
                         scheduler,
                         resources.memory().outputRetentionBytes(),
                         maxValueBytes,
+                        runtime.disk(),
                         () -> usableDiskBytes),
                 new ShardInputs(
                         runtime,

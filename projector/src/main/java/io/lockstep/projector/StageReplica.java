@@ -40,6 +40,7 @@ import io.lockstep.storage.StorageException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -185,6 +186,12 @@ final class StageReplica implements OperatorResources {
         return context()
                 .addInput(new ViewChangeRelay(
                         context(), definition.projectorPartitions(), createSubscriber(producerStage), sink));
+    }
+
+    @Override
+    public Operator sortInitialChanges(
+            Function<Consumer<EncodedChange>, Operator> inputFactory, Consumer<EncodedChange> sink) {
+        return context().createInitialSort(inputFactory, sink);
     }
 
     @Override

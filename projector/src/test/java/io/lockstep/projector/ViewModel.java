@@ -42,6 +42,8 @@ final class ViewModel implements StreamSubscriber.Listener {
     private long frameHash;
     private long previousWeight;
     private long adjacentUpdateCount;
+    private byte[] lastSpineKey = {};
+    private long descendingKeyCount;
 
     ViewModel(Dataflow dataflow, int viewPartition, StreamSubscriber subscriber, ClusterView cluster) {
         DataflowDefinition definition = dataflow.definition();
@@ -72,6 +74,11 @@ final class ViewModel implements StreamSubscriber.Listener {
         return adjacentUpdateCount;
     }
 
+    /** Returns how many changes of the spine had a lower key than the previous one. */
+    long descendingKeyCount() {
+        return descendingKeyCount;
+    }
+
     long changeCount() {
         return changeCount;
     }
@@ -99,6 +106,7 @@ final class ViewModel implements StreamSubscriber.Listener {
                 assertThat(change.keyOffset())
                         .as("offset of a change in its frame")
                         .isLessThan(Frame.TARGET_PAYLOAD_BYTES + Long.BYTES);
+                recordKeyOrder(change);
                 applyChange(change);
             }
             assertThat(frame.firstCut()).isLessThanOrEqualTo(appliedCut + 1);
@@ -112,6 +120,15 @@ final class ViewModel implements StreamSubscriber.Listener {
     @Override
     public void onPositionNotRetained() {
         throw new AssertionError("no producer retains the cut after " + appliedCut);
+    }
+
+    private void recordKeyOrder(ChangeReader change) {
+        if (change.channel() == ChangeFormat.SPINE_CHANNEL) {
+            byte[] key =
+                    Arrays.copyOfRange(change.payload(), change.keyOffset(), change.keyOffset() + change.keyLength());
+            descendingKeyCount += Arrays.compareUnsigned(key, lastSpineKey) < 0 ? 1 : 0;
+            lastSpineKey = key;
+        }
     }
 
     private void applyChange(ChangeReader change) {

@@ -81,6 +81,9 @@ public final class Loader {
             } else if (!buildsViewsLast) {
                 before = schema;
                 after = List.of();
+            } else {
+                // In one transaction, a view is built with its declared index instead of first with its implicit one.
+                after = List.of("BEGIN;" + String.join(";", after) + ";COMMIT");
             }
             executeAll(connection, "schema", share.processIndex() == 0 ? before : List.of());
             LoadBarrier barrier = new LoadBarrier(connection, share);

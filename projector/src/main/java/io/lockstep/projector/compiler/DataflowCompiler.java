@@ -48,12 +48,14 @@ public final class DataflowCompiler {
     private final int partitionCount;
     private final int viewPartitionCount;
     private final boolean truncatesLongKeys;
+    private final boolean reordersInitialStep;
     private final FragmentBuilder builder;
     private final PlanCompiler plans;
 
     private DataflowCompiler(DataflowDefinition definition) {
         layout = definition.planLayout();
         truncatesLongKeys = definition.truncatesLongKeys();
+        reordersInitialStep = definition.reordersInitialStep();
         partitionCount = definition.projectorPartitions();
         viewPartitionCount = definition.viewPartitions();
         builder = new FragmentBuilder(definition);
@@ -65,7 +67,8 @@ public final class DataflowCompiler {
     }
 
     private List<CompiledStage> compileStages(boolean isChangeFeed) {
-        List<Encoder> encoders = new ArrayList<>(List.of(encodeSpine()));
+        Fragment spineInput = plans.compileInputOf(layout.spine(), Lists.transform(layout.keys(), SortKey::column));
+        List<Encoder> encoders = new ArrayList<>(List.of(encodeSpine(spineInput)));
         Map<List<Integer>, List<Integer>> lookupsByReferenceColumns = new LinkedHashMap<>();
         for (int index = 0; index < layout.lookups().size(); index++) {
             IndexLayout.Lookup lookup = layout.lookups().get(index);
@@ -82,7 +85,9 @@ public final class DataflowCompiler {
                 .map(encoder -> encoder.create(resources, sink))
                 .toList());
         Encoder gathered = partitionCount > 1 ? relayToViewStage(union) : union;
-        Encoder changes = isChangeFeed ? consolidate(gathered) : gathered;
+        Encoder changes = isChangeFeed
+                ? consolidate(gathered)
+                : needsInitialSort(spineInput) ? sortInitialChanges(gathered) : gathered;
         List<CompiledStage> stages = new ArrayList<>(builder.finishedStages());
         stages.add(new CompiledStage(
                 StreamId.VIEW_STAGE,
@@ -91,6 +96,23 @@ public final class DataflowCompiler {
                 this::routeToViewPartitions,
                 changes::createRoot));
         return stages;
+    }
+
+    /**
+     * Rows that are partitioned by the leading index key already arrive in runs. A flat join can have any number of rows, and
+     * only the view's limits stop it early.
+     */
+    private boolean needsInitialSort(Fragment spineInput) {
+        return reordersInitialStep
+                && !layout.keys().isEmpty()
+                && !layout.hasFlatJoin()
+                && !(layout.spine().expressions().get(getPartitionColumn()) instanceof Expression.Column leadingKey
+                        && spineInput.partitionColumns() != null
+                        && spineInput.partitionColumns().equals(List.of(leadingKey.index())));
+    }
+
+    private static Encoder sortInitialChanges(Encoder input) {
+        return (resources, sink) -> resources.sortInitialChanges(inputSink -> input.create(resources, inputSink), sink);
     }
 
     private Encoder relayToViewStage(Encoder input) {
@@ -104,8 +126,7 @@ public final class DataflowCompiler {
                 resources.context(), resources.state(), inputSink -> input.create(resources, inputSink), sink);
     }
 
-    private Encoder encodeSpine() {
-        Fragment input = plans.compileInputOf(layout.spine(), Lists.transform(layout.keys(), SortKey::column));
+    private Encoder encodeSpine(Fragment input) {
         ToIntFunction<PackedRow> viewPartition = routeByColumn(layout.keys().isEmpty() ? 0 : getPartitionColumn());
         return (resources, sink) -> new SpineEncoder(
                 resources.context(),

@@ -6,6 +6,7 @@ import io.lockstep.projector.operator.StepContext;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.sql.catalog.Table;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** What one replica of a stage provides when its operators are created. */
 public interface OperatorResources {
@@ -22,6 +23,9 @@ public interface OperatorResources {
 
     /** Returns an operator that passes the view changes of {@code producerStage} to {@code sink}. */
     Operator openRelay(int producerStage, Consumer<EncodedChange> sink);
+
+    /** Returns an operator that passes the changes of {@code inputFactory}'s to {@code sink}, in the initial step by index key. */
+    Operator sortInitialChanges(Function<Consumer<EncodedChange>, Operator> inputFactory, Consumer<EncodedChange> sink);
 
     /** Returns the sink that appends to the stage's output. */
     Consumer<EncodedChange> viewOutput();

@@ -65,6 +65,10 @@ public final class EncodedChange {
         return valueLength;
     }
 
+    public int channel() {
+        return channel;
+    }
+
     public long weight() {
         return weight;
     }

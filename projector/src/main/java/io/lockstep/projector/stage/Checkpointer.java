@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Writes the dirty state and the output of one stage. Between steps that is a checkpoint. Within a step that outgrows
  * memory it is a spill; spilling state removes the checkpoint record until the step ends, since the store then matches
  * no cut. A spill stops the operators while it copies the state, and a checkpoint does not.
+ *
+ * <p>The initial step modifies most records many times, and has no checkpoint to advance. So it defers the write-back of as many as
+ * the cache can hold, and spills them in portions after its end.
  */
 final class Checkpointer {
     private static final int MIN_SLICE_BYTES = 64 << 10;
@@ -54,6 +57,10 @@ final class Checkpointer {
     private boolean isWriting;
     private boolean isRequested;
     private boolean isClosed;
+
+    /** The part of the dirty state that is not due for a write, and counts against the cache instead. */
+    private long deferredBytes;
+
     private long writingBytes;
     private long reportedPendingBytes;
     private int reportedWriteCount;
@@ -121,9 +128,10 @@ final class Checkpointer {
      *
      * @param currentCut the last cut of the running step, or between steps that of the completed one
      */
-    Stage.@Nullable Outcome advance(long currentCut, boolean isInStep) {
+    Stage.@Nullable Outcome advance(long currentCut, boolean isInStep, boolean isInitialStep) {
         if (spill == null) {
-            boolean isStateDue = isStateDue(isInStep);
+            updateDeferredBytes(isInitialStep);
+            boolean isStateDue = isStateDue(isInStep) || (deferredBytes > 0 && !isInitialStep && !isWriting);
             if (!isStateDue && output.unwrittenBytes() <= MAX_UNWRITTEN_OUTPUT_BYTES) {
                 return null;
             }
@@ -131,13 +139,14 @@ final class Checkpointer {
                 return Stage.Outcome.WAITING;
             }
             isWriting = true;
-            writingBytes = state.dirtyBytes() + output.unwrittenBytes();
-            if (isStateDue && !isInStep) {
+            writingBytes = sumUnwrittenBytes();
+            if (isStateDue && !isInStep && deferredBytes == 0) {
                 startCheckpoint(currentCut);
                 return null;
             }
             spill = startSpill(currentCut);
-            writingBytes -= state.dirtyBytes();
+            setDeferredBytes(Math.min(deferredBytes, state.dirtyBytes()));
+            writingBytes -= sumUnwrittenBytes();
         }
         if (!state.copyWriteBack(MAX_SLICE_BYTES)) {
             return Stage.Outcome.YIELDED;
@@ -154,7 +163,7 @@ final class Checkpointer {
 
     /** Brings the scheduler's totals up to date. */
     void reportPending() {
-        long pendingBytes = isClosed ? 0 : writingBytes + state.dirtyBytes() + output.unwrittenBytes();
+        long pendingBytes = isClosed ? 0 : writingBytes + sumUnwrittenBytes();
         int writeCount = isWriting && !isClosed ? 1 : 0;
         services.scheduler().addPending(pendingBytes - reportedPendingBytes, writeCount - reportedWriteCount);
         reportedPendingBytes = pendingBytes;
@@ -163,12 +172,34 @@ final class Checkpointer {
 
     void close() {
         isClosed = true;
+        setDeferredBytes(0);
         reportPending();
     }
 
+    /** Grows the deferred part at once, and shrinks it by one spill at a time. */
+    private void updateDeferredBytes(boolean isInitialStep) {
+        long targetBytes = isInitialStep
+                ? Math.clamp(deferredBytes + services.cache().getDeferrableBytes(), 0, state.dirtyBytes())
+                : 0;
+        if (targetBytes > deferredBytes) {
+            setDeferredBytes(targetBytes);
+        } else if (targetBytes < deferredBytes && !isWriting) {
+            long keptBytes = state.dirtyBytes() - services.scheduler().getDirtyLimitBytes(true);
+            setDeferredBytes(Math.clamp(keptBytes, targetBytes, deferredBytes));
+        }
+    }
+
+    private void setDeferredBytes(long byteCount) {
+        services.cache().addDeferredBytes(byteCount - deferredBytes);
+        deferredBytes = byteCount;
+    }
+
+    private long sumUnwrittenBytes() {
+        return state.dirtyBytes() - deferredBytes + output.unwrittenBytes();
+    }
+
     private boolean isStateDue(boolean isInStep) {
-        long dirtyBytes = state.dirtyBytes() + output.unwrittenBytes();
-        return dirtyBytes > services.scheduler().getDirtyLimitBytes(isInStep)
+        return sumUnwrittenBytes() > services.scheduler().getDirtyLimitBytes(isInStep)
                 || (isRequested && !isInStep && !isWriting);
     }
 
@@ -194,7 +225,7 @@ final class Checkpointer {
         checkpointCut = completedCut;
         isRequested = false;
         long sliceBytes = Math.clamp(state.dirtyBytes() / SLICES_PER_CHECKPOINT, MIN_SLICE_BYTES, MAX_SLICE_BYTES);
-        state.startWriteBack(update);
+        state.startWriteBack(update, Long.MAX_VALUE);
         copyCheckpoint(update, sliceBytes);
     }
 
@@ -210,15 +241,16 @@ final class Checkpointer {
     }
 
     private StoreUpdate startSpill(long currentCut) {
-        boolean spillsState = state.dirtyBytes() > services.scheduler().getDirtyLimitBytes(true) * 3 / 4;
+        long dueBytes = state.dirtyBytes() - deferredBytes;
+        boolean spillsState = dueBytes > services.scheduler().getDirtyLimitBytes(true) * 3 / 4;
         spillOutputBytes = output.unwrittenBytes();
-        countSpill(currentCut, spillsState ? state.dirtyBytes() / HEAP_BYTES_PER_STORED_BYTE : 0);
+        countSpill(currentCut, spillsState ? dueBytes / HEAP_BYTES_PER_STORED_BYTE : 0);
         StoreUpdate update = new StoreUpdate();
         writeOutput(currentCut, update);
         if (spillsState) {
             update.delete(stageId.toCheckpointKey());
             isRequested = true;
-            state.startWriteBack(update);
+            state.startWriteBack(update, dueBytes);
         }
         return update;
     }

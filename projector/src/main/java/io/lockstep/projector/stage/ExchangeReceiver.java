@@ -19,7 +19,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges the streams that all partitions of an earlier stage send to this partition, in partition order. Streams without
+ * Merges the streams that all partitions of an earlier stage send to this partition, in partition order. The initial step
+ * takes one frame of each in turn, because otherwise all consumers would read from one machine at a time. Streams without
  * frames are parked, so a step visits only their few watermarks.
  */
 public abstract class ExchangeReceiver extends Operator implements StageInput {
@@ -32,6 +33,9 @@ public abstract class ExchangeReceiver extends Operator implements StageInput {
     private final Runnable watermarkListener;
     private final List<Subscription> subscriptions = new ArrayList<>();
     private final BitSet unparkedSources = new BitSet();
+
+    /** The sources whose last frame of the current step has not been opened. */
+    private final BitSet unreadSources = new BitSet();
 
     /** For each source, the watermark at which it is parked. */
     private final @Nullable Watermark[] watermarksBySource;
@@ -78,6 +82,8 @@ public abstract class ExchangeReceiver extends Operator implements StageInput {
                 return Readiness.AWAITING_STREAM;
             }
         }
+        unreadSources.clear();
+        unreadSources.or(unparkedSources);
         return isChanged ? Readiness.CHANGED : Readiness.UNCHANGED;
     }
 
@@ -86,11 +92,11 @@ public abstract class ExchangeReceiver extends Operator implements StageInput {
         while (!stage.shouldYield()) {
             if (!changes.next()) {
                 changes = noChanges;
-                sourceIndex = unparkedSources.nextSetBit(sourceIndex);
-                if (sourceIndex < 0) {
+                if (unreadSources.isEmpty()) {
                     sourceIndex = 0;
                     return pause(PollResult.END);
                 }
+                sourceIndex = unreadSources.nextSetBit(sourceIndex < unreadSources.length() ? sourceIndex : 0);
                 if (!openNextFrame()) {
                     break;
                 }
@@ -158,7 +164,7 @@ public abstract class ExchangeReceiver extends Operator implements StageInput {
         if (frame == null) {
             boolean isComplete = subscription.hasReceivedCut(cut);
             if (isComplete) {
-                sourceIndex++;
+                unreadSources.clear(sourceIndex);
             } else {
                 subscription.demandFrame(cut);
             }
@@ -169,6 +175,8 @@ public abstract class ExchangeReceiver extends Operator implements StageInput {
             changes = new ChangeReader(frame.payload());
         }
         if (frame.cut() > cut || frame.isLast()) {
+            unreadSources.clear(sourceIndex);
+        } else if (stage.interleavesProducers()) {
             sourceIndex++;
         }
         return true;

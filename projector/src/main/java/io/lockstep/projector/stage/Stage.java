@@ -12,6 +12,7 @@ import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.projector.operator.UnionOperator;
 import io.lockstep.projector.operator.ValueTooLargeException;
+import io.lockstep.projector.sort.InitialSortOperator;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StateLoader;
 import io.lockstep.projector.state.StateTable;
@@ -36,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     private final @Nullable TaskOwner taskOwner;
     private final int depth;
     private final long startCut;
+    private final boolean interleavesInitialExchanges;
     private final StageServices services;
     private final Consumer<Throwable> onFailure;
     private final StageState state;
@@ -67,6 +70,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     private final Checkpointer checkpointer;
     private final List<StageInput> inputs = new ArrayList<>();
     private final List<StateLoader> loaders = new ArrayList<>();
+    private @Nullable InitialSortOperator initialSort;
     private ErrorSink errorSink;
     private Operator root = new UnionOperator(List.of());
 
@@ -125,6 +129,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         this.taskOwner = dataflow == null ? null : new TaskOwner.Index(dataflow.indexId());
         this.depth = depth;
         startCut = definition.startCut().number();
+        interleavesInitialExchanges = definition.reordersInitialStep();
         this.services = services;
         this.onFailure = onFailure;
         resultMemory = services.scheduler().getLoop().computationMemory().createReservation();
@@ -198,6 +203,15 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         return input;
     }
 
+    public Operator createInitialSort(
+            Function<Consumer<EncodedChange>, Operator> inputFactory, Consumer<EncodedChange> sink) {
+        StageScheduler scheduler = services.scheduler();
+        var resources = new InitialSortOperator.Resources(
+                scheduler.getLoop(), services.disk(), () -> scheduler.getDirtyLimitBytes(true), this::wake, onFailure);
+        initialSort = new InitialSortOperator(this, resources, inputFactory, sink);
+        return initialSort;
+    }
+
     public void writeViewChange(EncodedChange change) {
         output.writeViewChange(change);
     }
@@ -222,6 +236,9 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         resultMemory.release();
         wideRows.close();
         inputs.forEach(StageInput::close);
+        if (initialSort != null) {
+            initialSort.close();
+        }
         checkpointer.close();
         output.close();
         state.close();
@@ -349,6 +366,11 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         services.scheduler().wake(this);
     }
 
+    /** Returns whether the current step takes one frame from each producer of an exchange in turn. */
+    boolean interleavesProducers() {
+        return interleavesInitialExchanges && isInitialStep();
+    }
+
     /** Returns the largest number of exchanges between a table and this stage. */
     int depth() {
         return depth;
@@ -443,7 +465,8 @@ public final class Stage implements StepContext, SharedWatermark.Member {
             Outcome outcome = runSteps();
             // Starts the write that the slice has made due before another stage adds its own.
             if (sumProcessedBytes() > sliceEndBytes
-                    && checkpointer.advance(isInStep ? stepCut : completedCut, isInStep) == Outcome.YIELDED) {
+                    && checkpointer.advance(isInStep ? stepCut : completedCut, isInStep, isInitialStep())
+                            == Outcome.YIELDED) {
                 outcome = Outcome.YIELDED;
             }
             checkpointer.reportPending();
@@ -493,7 +516,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         long latestCut = services.cluster().latestCut().number();
         MergedCuts mergedCuts = services.cluster().metadata().getMergedCuts(id.dataflowId());
         while (!shouldYield()) {
-            Outcome outcome = checkpointer.advance(isInStep ? stepCut : completedCut, isInStep);
+            Outcome outcome = checkpointer.advance(isInStep ? stepCut : completedCut, isInStep, isInitialStep());
             if (outcome != null) {
                 return outcome;
             }

@@ -4,6 +4,7 @@ import io.lockstep.projector.output.StreamPublisher;
 import io.lockstep.projector.state.StateCache;
 import io.lockstep.projector.state.StoreWriter;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.runtime.Disk;
 import io.lockstep.storage.StateStore;
 import java.util.function.LongSupplier;
 
@@ -17,4 +18,5 @@ public record StageServices(
         StageScheduler scheduler,
         long outputRetentionBytes,
         int maxValueBytes,
+        Disk disk,
         LongSupplier usableDiskBytes) {}

@@ -1,7 +1,7 @@
 package io.lockstep.projector.state;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongToIntFunction;
 
 /**
  * The records that were modified between two write-backs. A record's sequence number is its position in this list plus
@@ -11,14 +11,31 @@ final class DirtyRecords {
     /** The entries for a record in this list, in a {@link RecordBatch} and in the batch of the store. */
     private static final int OVERHEAD_BYTES = 64;
 
-    private final long firstSequence;
-    private final LongArrayList addresses;
+    private long firstSequence;
+    private LongArrayList addresses = new LongArrayList();
     private long recordBytes;
 
-    /** Creates the list that follows {@code previous}, and expects it to become as long. */
-    DirtyRecords(@Nullable DirtyRecords previous) {
-        firstSequence = previous == null ? 1 : previous.firstSequence + previous.size();
-        addresses = new LongArrayList(previous == null ? 0 : previous.size() + previous.size() / 8);
+    DirtyRecords(long firstSequence) {
+        this.firstSequence = firstSequence;
+    }
+
+    /** Returns the oldest records of about {@code maxBytes}, and at least one. This list then starts after them. */
+    DirtyRecords removeOldest(long maxBytes, LongToIntFunction recordSize) {
+        var oldest = new DirtyRecords(firstSequence);
+        if (estimateWriteBackBytes() <= maxBytes) {
+            oldest.addresses = addresses;
+            oldest.recordBytes = recordBytes;
+            addresses = new LongArrayList(size() + size() / 8);
+        } else {
+            do {
+                long address = addresses.getLong(oldest.size());
+                oldest.add(address, recordSize.applyAsInt(address));
+            } while (oldest.estimateWriteBackBytes() < maxBytes);
+            addresses.removeElements(0, oldest.size());
+        }
+        firstSequence += oldest.size();
+        recordBytes -= oldest.recordBytes;
+        return oldest;
     }
 
     /** Returns whether {@code sequence} is from this list or a later one. */

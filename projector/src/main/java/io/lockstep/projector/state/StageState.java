@@ -21,7 +21,7 @@ public final class StageState {
     private final List<StateRecord> cursors = new ArrayList<>();
     private final List<ByteWriter> buffers = new ArrayList<>();
     private final LongElements longElements;
-    private DirtyRecords dirtyRecords = new DirtyRecords(null);
+    private final DirtyRecords dirtyRecords = new DirtyRecords(1);
     private @Nullable WriteBack writeBack;
     private long loadedBytes;
     private long storeVersion;
@@ -95,13 +95,14 @@ public final class StageState {
         return dirtyRecords.estimateWriteBackBytes();
     }
 
-    /** Starts adding the dirty records, with their current values, to {@code update}. Operators may run meanwhile. */
-    public void startWriteBack(StoreUpdate update) {
+    /** Starts adding the oldest dirty records of about {@code maxBytes}, with their current values, to {@code update}. Operators may run meanwhile. */
+    public void startWriteBack(StoreUpdate update, long maxBytes) {
         checkState(writeBack == null, "the previous write-back has not finished");
-        var batch = new RecordBatch(cache.pagePool(), prefix, dirtyRecords.size());
+        DirtyRecords written = dirtyRecords.removeOldest(
+                maxBytes, address -> RecordHeader.getSize(arena.getBytes(address), RecordArena.getOffset(address)));
+        var batch = new RecordBatch(cache.pagePool(), prefix, written.size());
         update.setRecords(batch);
-        writeBack = new WriteBack(this, dirtyRecords, batch);
-        dirtyRecords = new DirtyRecords(dirtyRecords);
+        writeBack = new WriteBack(this, written, batch);
     }
 
     /** Copies about {@code maxBytes} of records, and returns whether none remains. */

@@ -25,6 +25,7 @@ public final class StateCache {
     private final ByteWriter buffer = new ByteWriter();
     private long usedBytes;
     private long reportedBytes;
+    private long deferredBytes;
 
     public StateCache(StateReader store, CacheBudget budget, EventLoop loop) {
         preloader = new StatePreloader(this, loop);
@@ -36,6 +37,15 @@ public final class StateCache {
 
     public long usedBytes() {
         return usedBytes;
+    }
+
+    /** Returns how many more bytes of dirty records may wait for the end of a build. It is negative after the capacity has shrunk. */
+    public long getDeferrableBytes() {
+        return budget.computeLimitBytes(reportedBytes) / 3 * 2 - deferredBytes;
+    }
+
+    public void addDeferredBytes(long byteCount) {
+        deferredBytes += byteCount;
     }
 
     /** Compacts sparse pages and evicts down to the capacity. That moves records, so call it only between slices. */

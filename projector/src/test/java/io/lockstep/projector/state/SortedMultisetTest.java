@@ -95,7 +95,7 @@ class SortedMultisetTest {
 
     static void writeBack(StageState state, StateStore store) {
         StoreUpdate update = new StoreUpdate();
-        state.startWriteBack(update);
+        state.startWriteBack(update, Long.MAX_VALUE);
         state.copyWriteBack(Long.MAX_VALUE);
         update.applyTo(store, new ByteWriter());
         state.finishWriteBack();

@@ -145,7 +145,7 @@ class StateTableTest {
         var update = new StoreUpdate();
         Random random = new Random(1);
 
-        state.startWriteBack(update);
+        state.startWriteBack(update, Long.MAX_VALUE);
         while (!state.copyWriteBack(1)) {
             checkAndSetCount(table, random.nextInt(expectedCounts.length), random.nextInt(1 << random.nextInt(15)));
             cache.evictExcess();

@@ -39,7 +39,7 @@ public record DataflowDefinition(
         @Nullable RestoreTarget restoreTarget,
         @Nullable IndexLayout layout) {
     /** Increases when the same definition compiles to other operators, and so to other state and frames. */
-    public static final int COMPILER_VERSION = 4;
+    public static final int COMPILER_VERSION = 5;
 
     /** An upgrade drops the dataflows of earlier versions, and builds their indexes again. */
     public static final int MIN_COMPILER_VERSION = 2;
@@ -113,6 +113,11 @@ public record DataflowDefinition(
     /** Returns whether the error of an index key that is too long has a prefix of that key, instead of failing every read. */
     public boolean truncatesLongKeys() {
         return compilerVersion >= 4;
+    }
+
+    /** Returns whether the initial step alternates between the producers of an exchange, and may sort the spine. */
+    public boolean reordersInitialStep() {
+        return compilerVersion >= 5;
     }
 
     /** Returns the stored layout, or the one that the release which started the dataflow derived from its definition. */

@@ -11,6 +11,7 @@ public final class ChangeReader {
     private static final int MAX_CHANNEL_BITS = 28;
 
     private final ByteReader input;
+    private int changeOffset;
     private int channel;
     private int keyOffset;
     private int keyLength;
@@ -22,7 +23,7 @@ public final class ChangeReader {
         this(payload, 0, payload.length);
     }
 
-    ChangeReader(byte[] bytes, int start, int end) {
+    public ChangeReader(byte[] bytes, int start, int end) {
         input = new ByteReader(bytes, start, end - start);
     }
 
@@ -54,6 +55,7 @@ public final class ChangeReader {
         if (!input.hasRemaining()) {
             return false;
         }
+        changeOffset = input.position();
         channel = input.readVarInt();
         keyLength = input.readVarInt();
         keyOffset = input.skip(keyLength);
@@ -65,6 +67,14 @@ public final class ChangeReader {
 
     public byte[] payload() {
         return input.array();
+    }
+
+    public int changeOffset() {
+        return changeOffset;
+    }
+
+    public int changeLength() {
+        return input.position() - changeOffset;
     }
 
     public int channel() {

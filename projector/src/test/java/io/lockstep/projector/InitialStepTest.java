@@ -1,0 +1,100 @@
+package io.lockstep.projector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.lockstep.projector.ProjectorFixture.MaintainedView;
+import io.lockstep.protocol.stream.StreamId;
+import io.lockstep.protocol.stream.StreamMessage;
+import io.lockstep.storage.StateStore;
+import io.lockstep.storage.StateStoreFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What makes the initial step of a large build fast. */
+class InitialStepTest {
+    private static final int ROW_COUNT = 120_000;
+
+    private long writtenRecordCount;
+
+    @Test
+    void consumerReadsFromAllProducersAtOnce() {
+        ProjectorFixture fixture = createFixture(64 << 20, 4, ROW_COUNT);
+        List<Integer> creditedProducers = new ArrayList<>();
+        fixture.simulation.network().setInterceptor((sender, _, message) -> {
+            if (sender.nodeId() == 1
+                    && message instanceof StreamMessage.Credit credit
+                    && credit.streamId().stage() != StreamId.VIEW_STAGE) {
+                creditedProducers.add(credit.streamId().producerPartition());
+            }
+            return message;
+        });
+        fixture.createView("SELECT id, label FROM a", false, 4, 1);
+        fixture.assertViewsAreExact();
+        assertThat(creditedProducers.subList(0, creditedProducers.size() / 2)).contains(1, 2, 3);
+    }
+
+    /** The smaller memory needs several merge passes, and the larger one no file. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void spineArrivesSortedAndIndependentOfTheMemory(int partitionCount) {
+        List<Long> frameHashes = new ArrayList<>();
+        for (long memoryBytes : List.of(1L << 20, 256L << 20)) {
+            ProjectorFixture fixture = createFixture(memoryBytes, 1, ROW_COUNT / 4);
+            MaintainedView view = fixture.createView("SELECT label, id FROM a", false, partitionCount, 1);
+            fixture.assertViewsAreExact();
+            assertThat(view.partitions().getFirst().descendingKeyCount()).isZero();
+            frameHashes.add(view.partitions().getFirst().frameHash());
+        }
+        assertThat(frameHashes.getFirst()).isEqualTo(frameHashes.getLast());
+    }
+
+    @Test
+    void stateThatFitsTheCacheIsWrittenOnce() {
+        int groupCount = ROW_COUNT / 8;
+        ProjectorFixture fixture = createFixture(8 << 20, 1, groupCount);
+        fixture.storeDecorator = factory -> countRecordWrites(StateStoreFactory.class, factory);
+        fixture.simulation.node(1).crash();
+        fixture.startProjector(1);
+        fixture.createView("SELECT ref, count(*) FROM a GROUP BY ref", false, 4, 1);
+        fixture.assertViewsAreExact();
+        fixture.simulation.runFor(Duration.ofSeconds(12));
+        assertThat(writtenRecordCount).isBetween(groupCount * 9L / 10, groupCount * 3L / 2);
+
+        fixture.discardHistory();
+        for (int nodeId : ProjectorFixture.PROJECTOR_NODE_IDS) {
+            fixture.simulation.node(nodeId).crash();
+            fixture.startProjector(nodeId);
+        }
+        for (long id = 0; id < ROW_COUNT; id += 7) {
+            fixture.deleteRow("a", id);
+        }
+        fixture.assertViewsAreExact();
+    }
+
+    private static ProjectorFixture createFixture(long memoryBytes, int nodePairCount, int distinctCount) {
+        var fixture = new ProjectorFixture(1, memoryBytes, nodePairCount);
+        var random = new Random(1);
+        for (long id = 0; id < ROW_COUNT; id++) {
+            long ref = random.nextLong(distinctCount);
+            fixture.upsertRow("a", id, ref, null, "a label with a common prefix " + ref);
+        }
+        return fixture;
+    }
+
+    private <T> T countRecordWrites(Class<T> type, Object target) {
+        return Reflection.newProxy(type, (_, method, arguments) -> {
+            writtenRecordCount +=
+                    type == StateStore.Batch.class && method.getName().equals("put") ? 1 : 0;
+            Object result = method.invoke(target, arguments);
+            return result instanceof StateStore || result instanceof StateStore.Batch
+                    ? countRecordWrites(method.getReturnType(), result)
+                    : result;
+        });
+    }
+}
