@@ -88,6 +88,30 @@ waited for its whole lag.
 Replicas keep a cut for one second, so a longer lag needed a longer retention. The first version kept it only in ticks with such a read, and failed at 1.5 s: while the sessions waited, none
 read, and the cuts expired again. A hot key costs more to read at an old cut, because the read passes all its newer rows. That was not measured.
 
+## An index that is far behind
+
+On 24 machines one index lagged by 6 to 10 s, and 97% of all page reads timed out. An open-loop pipeline in `LaggingIndexSimulationTest` reproduced it, and showed two causes.
+
+1. **From a lag of 2 s**, one wait was enough. It outlasted the session's memory of its indexes, so the next read of another view raised the token, and the session waited again, forever. Waiting no longer ages that memory.
+2. **Beyond the 5 s of retention**, every read of the lagging index waited, and the pipeline behind it.
+
+| Option for the second | Verdict |
+| --- | --- |
+| Retain cuts for the whole lag | Unbounded. A read at an old cut passes all newer rows of its key, and the hottest product gains about 900 reviews a second at full size |
+| Count the timeout from the read's arrival | A pipeline of 128 reads would still advance only once in 5 s |
+| Refuse if the token's cut is further ahead than the timeout | At a lag of 7 s the gap is 2 s, so each read waits and none is refused |
+| Refuse every read of such an index | The lag says nothing about the time to catch up. A lone client gains nothing from the error |
+| The controller's backlog decides | It omits fan-outs, and stalls of over 30 s |
+| **The replicas decline, and the gateway refuses if the wait would block others** | That is on a connection that has pipelined, or when one page read of the node already waits. A loop repeats a refusal for 250 ms without a message |
+
+Sessions follow a lagging index for 6 s and refusals start at 5, so there is no lag at which they neither follow nor fail. Beyond that the other views are current again.
+A session that needs a newer cut for its own writes, or under `latest`, still waits while the lag is under 5 s.
+
+| Reads of the current view, in the simulator | Before | After |
+| --- | --- | --- |
+| A pipeline, with a lag of 3 s | Blocked | p99 under 100 ms, and no error in either view |
+| A pipeline in either mode, with a lag of 8 s or a stalled index; a pool of 8 under `latest` | Blocked | p99 under 100 ms. The lagging view gives `55P03` |
+
 ## Read-only transactions
 
 These pinned the latest cut, and so waited for everyone's writes: 25 ms at the 95th percentile in `StableCutSimulationTest`, and now under 2 ms. They choose

@@ -135,6 +135,10 @@ final class InputBuffer {
         }
     }
 
+    boolean hasMessageAfterSync() {
+        return isSyncNext() && peekLength(position + 1 + Integer.BYTES) != INCOMPLETE;
+    }
+
     boolean isSyncNext() {
         return peekLength(position) != INCOMPLETE && requireNonNull(buffer).array()[position] == 'S';
     }

@@ -63,6 +63,7 @@ public final class PgConnection implements ConnectionHandler {
     private long turnEndUnits;
     private boolean isQueued;
     private boolean isOverloaded;
+    private boolean hasOverlappedRequests;
     private boolean isSkippingUntilSync;
     private boolean isSuspended;
     private boolean isCopyPaused;
@@ -147,6 +148,11 @@ public final class PgConnection implements ConnectionHandler {
     /** Returns whether the current message is of the extended protocol, and is not directly followed by a received Sync. */
     public boolean isInPipeline() {
         return messageType != 'Q' && !input.isSyncNext();
+    }
+
+    /** Returns whether the client has ever sent a request before the previous one was answered, so that one delays the others. */
+    public boolean overlapsRequests() {
+        return hasOverlappedRequests || input.hasMessageAfterSync();
     }
 
     /** Sends all output, and runs {@code listener} once the client can take more, which may be at once. */
@@ -398,6 +404,7 @@ public final class PgConnection implements ConnectionHandler {
         } else if (!isSkippingUntilSync || type == 'S') {
             isSkippingUntilSync = false;
             messageType = type;
+            hasOverlappedRequests |= (type == 'S' || type == 'Q') && input.size() > 0;
             FrontendHandler receiver = requireNonNull(handler);
             try {
                 if (refusal != null) {

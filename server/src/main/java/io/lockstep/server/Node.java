@@ -20,7 +20,6 @@ import io.lockstep.protocol.view.client.RoutingViewClient;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.NodeRuntime;
-import io.lockstep.runtime.rpc.SharedCallQueues;
 import io.lockstep.shard.leader.LeaderMemory;
 import io.lockstep.storage.StateStoreFactory;
 import io.lockstep.view.ViewHost;
@@ -137,7 +136,7 @@ public final class Node {
         }
         LocalViews views = startViews(cluster, reporter, guard);
         AuditHost.start(runtime, cluster, config.memory().auditBytes());
-        SharedCallQueues forwardedReads = new SharedCallQueues();
+        var forwardedReads = new RoutingViewClient.NodeState();
         gateway = new Gateway(
                 runtime,
                 cluster,

@@ -4,10 +4,12 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.view.read.ReadableReplicas;
+import io.lockstep.view.replica.CutHistory;
 import io.lockstep.view.replica.MemoryBudget;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.IndexTables.Availability;
@@ -98,10 +100,12 @@ final class PublishedReplicas implements ReadableReplicas {
         return Longs.toArray(pinnedCuts.elementSet());
     }
 
-    void setPreferredCuts(long newCommonCut, long newStableCut, ClusterMetadata metadata) {
+    void setPreferredCuts(long newCommonCut, long newStableCut, ClusterView cluster) {
+        ClusterMetadata metadata = cluster.metadata();
         List<LaggingReplica> lagging = new ArrayList<>();
         tablesByKey.forEach((key, tables) -> {
             if (tables.getPublishedCut() < newCommonCut
+                    && cluster.computeLagMicros(tables.getPublishedCut()) <= CutHistory.MAX_HOLD_BACK_MICROS
                     && isServing(tables, metadata.dataflows().get(key.dataflowId()))) {
                 lagging.add(new LaggingReplica(key.dataflowId(), tables));
             }

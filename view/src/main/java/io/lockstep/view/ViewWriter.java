@@ -259,7 +259,7 @@ final class ViewWriter {
     }
 
     private void publishPreferredCuts(long commonCut, long stableCut) {
-        published.setPreferredCuts(commonCut, stableCut, cluster.metadata());
+        published.setPreferredCuts(commonCut, stableCut, cluster);
         applyTimer.advanceTo(commonCut);
     }
 

@@ -22,6 +22,7 @@ import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.view.CutPreference;
 import io.lockstep.protocol.view.EncodedShape;
+import io.lockstep.protocol.view.LagPolicy;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
@@ -193,7 +194,7 @@ public final class SimulatedViews {
                 .loop(0)
                 .execute(() -> requireNonNull(clients.get(nodeId))
                         .prepare(EncodedShape.of(ViewModel.SHAPE))
-                        .read(request, CutPreference.NONE, SECONDS.toNanos(5))
+                        .read(request, CutPreference.NONE, SECONDS.toNanos(5), LagPolicy.WAIT)
                         .addCallback(createCallback(onResult)));
     }
 
@@ -205,7 +206,8 @@ public final class SimulatedViews {
                 onResult.accept(localPage);
                 return;
             }
-            read.read(request, CutPreference.NONE, SECONDS.toNanos(5)).addCallback(createCallback(onResult));
+            read.read(request, CutPreference.NONE, SECONDS.toNanos(5), LagPolicy.WAIT)
+                    .addCallback(createCallback(onResult));
         });
     }
 

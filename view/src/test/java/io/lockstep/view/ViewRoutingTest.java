@@ -12,6 +12,7 @@ import com.google.common.collect.Multiset;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.view.CutPreference;
 import io.lockstep.protocol.view.EncodedShape;
+import io.lockstep.protocol.view.LagPolicy;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
@@ -112,7 +113,7 @@ class ViewRoutingTest {
             PreparedRead read = client.prepare(EncodedShape.of(shape));
             assertThat(read.tryRead(requestPage(1), CutPreference.NONE, new ByteWriter()))
                     .isNull();
-            read.read(requestPage(1), CutPreference.NONE, SECONDS.toNanos(5))
+            read.read(requestPage(1), CutPreference.NONE, SECONDS.toNanos(5), LagPolicy.WAIT)
                     .addCallback(SimulatedViews.createCallback(onResult));
         });
 
@@ -159,7 +160,8 @@ class ViewRoutingTest {
                 read.read(
                                 new ReadRequest(0, new byte[0], null, false, offset, 1, 0, false),
                                 CutPreference.NONE,
-                                SECONDS.toNanos(5))
+                                SECONDS.toNanos(5),
+                                LagPolicy.WAIT)
                         .addCallback(SimulatedViews.createCallback(outcomes::add));
             }
             try {
@@ -282,7 +284,7 @@ class ViewRoutingTest {
             List<Object> outcomes = new ArrayList<>();
             PreparedRead read = client.prepare(EncodedShape.of(ViewModel.SHAPE));
             IntStream.range(0, readCount)
-                    .forEach(i -> read.read(requests.apply(i), CutPreference.NONE, SECONDS.toNanos(5))
+                    .forEach(i -> read.read(requests.apply(i), CutPreference.NONE, SECONDS.toNanos(5), LagPolicy.WAIT)
                             .addCallback(SimulatedViews.createCallback(outcomes::add)));
             onResult.accept(outcomes);
         });

@@ -6,6 +6,7 @@ import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.token.Token;
 import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.protocol.view.CutPreference;
+import io.lockstep.protocol.view.LagPolicy;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
@@ -115,6 +116,7 @@ final class IndexRowSource implements RowSource {
         request.cancel();
         cursors.forEach(Cursor::cancelRead);
         pin.cancel();
+        session.recentIndexes().recordWaitEnd();
         releaseMemory(reservedBytes);
     }
 
@@ -228,7 +230,10 @@ final class IndexRowSource implements RowSource {
         void startRead() {
             if (startedRead == null && !isAwaitingMemory) {
                 startedRead = read.read(
-                        createRequest(), preference, session.settings().waitTimeoutNanos());
+                        createRequest(),
+                        preference,
+                        session.settings().waitTimeoutNanos(),
+                        session.chooseLagPolicy(LagPolicy.WAIT));
                 startedRead.addCallback((page, failure) -> {
                     try {
                         if (failure == null && !tryAdmitPage(page.rows().length)) {

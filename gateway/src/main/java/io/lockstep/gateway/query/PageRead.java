@@ -13,6 +13,7 @@ import io.lockstep.pgwire.PackedParameters;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.view.CutPreference;
+import io.lockstep.protocol.view.LagPolicy;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
@@ -153,7 +154,11 @@ public final class PageRead {
         int offset = output.size();
         Page page = read.tryRead(request, CutPreference.NONE, output);
         return page == null
-                ? read.read(request, CutPreference.NONE, session.settings().waitTimeoutNanos())
+                ? read.read(
+                        request,
+                        CutPreference.NONE,
+                        session.settings().waitTimeoutNanos(),
+                        session.chooseLagPolicy(LagPolicy.WAIT))
                 : LoopFuture.completedFuture(extractRows(page, output, offset));
     }
 

@@ -9,6 +9,7 @@ import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionToken;
 import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.protocol.view.CutPreference;
+import io.lockstep.protocol.view.LagPolicy;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
@@ -64,6 +65,7 @@ final class Pager {
         return Futures.repeatWhile(() -> nextRequest != null, this::sendNextPage)
                 .whenComplete((_, _) -> {
                     releaseBufferedRows();
+                    session.recentIndexes().recordWaitEnd();
                     if (pin != null) {
                         pin.cancel();
                     }
@@ -120,7 +122,8 @@ final class Pager {
         Page page = read.tryRead(request, preference, output);
         if (page == null) {
             return cancellation
-                    .awaitOperation(read.read(request, preference, remainingNanos))
+                    .awaitOperation(read.read(
+                            request, preference, remainingNanos, session.chooseLagPolicy(LagPolicy.WAIT_ALONE)))
                     .thenAccept(this::addPage);
         }
         boolean isDue = hasWrittenRows || (page.next() == null && heldBytes == 0);

@@ -20,6 +20,7 @@ public final class RecentIndexes {
     private int usedBits;
 
     private long windowStartMicros;
+    private long lastReadMicros;
 
     RecentIndexes(CoarseClock clock) {
         this.clock = clock;
@@ -28,6 +29,7 @@ public final class RecentIndexes {
     /** Records a read of {@code dataflowId}, and returns its preference. */
     public CutPreference recordRead(long dataflowId, boolean spansNodes) {
         long nowMicros = clock.getMicros();
+        lastReadMicros = nowMicros;
         long elapsedMicros = Math.abs(nowMicros - windowStartMicros);
         if (elapsedMicros >= WINDOW_MICROS) {
             startWindow(nowMicros, elapsedMicros < 2 * WINDOW_MICROS ? usedBits : 0);
@@ -45,6 +47,14 @@ public final class RecentIndexes {
         }
         preference = preference.withSpansNodes(spansNodes);
         return preference;
+    }
+
+    /** Follows a read that has waited. If that took longer than the window, forgetting its index would make the next read wait too. */
+    public void recordWaitEnd() {
+        long nowMicros = clock.getMicros();
+        if (nowMicros - lastReadMicros >= WINDOW_MICROS) {
+            windowStartMicros = nowMicros;
+        }
     }
 
     private void startWindow(long nowMicros, int retainedBits) {

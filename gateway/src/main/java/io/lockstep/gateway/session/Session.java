@@ -20,6 +20,7 @@ import io.lockstep.protocol.cluster.ControllerClient;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.view.LagPolicy;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -146,6 +147,11 @@ public final class Session implements SchemaContext {
 
     public SessionFreshness freshness() {
         return freshness;
+    }
+
+    /** Returns {@code policy}, unless a wait would delay the connection's other requests. */
+    public LagPolicy chooseLagPolicy(LagPolicy policy) {
+        return connection().overlapsRequests() ? LagPolicy.REFUSE : policy;
     }
 
     public RecentIndexes recentIndexes() {

@@ -32,7 +32,7 @@ public interface PreparedRead {
      * waiting reads), 72000 (the exact cut has expired), the error of a row in the range, or a stale plan if the dataflow is
      * not readable at the cut.
      */
-    LoopFuture<Page> read(ReadRequest request, CutPreference preference, long timeoutNanos);
+    LoopFuture<Page> read(ReadRequest request, CutPreference preference, long timeoutNanos, LagPolicy lagPolicy);
 
     /** Like {@link ViewClient#pinCut}, but involves only the replicas of the partition of {@code request}. */
     Cancellable pinCut(ReadRequest request);

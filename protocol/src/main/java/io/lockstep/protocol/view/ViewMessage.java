@@ -14,8 +14,15 @@ public sealed interface ViewMessage extends Message {
      *
      * @param shape an encoded {@link ReadShape}, which the replica decodes only when it is not in its cache
      * @param acceptsLag whether a replica that is far behind the cluster may answer
+     * @param maxLagNanos the read does not wait for a replica that lags by more
      */
-    record Read(byte[] shape, ReadRequest request, CutPreference preference, long maxWaitNanos, boolean acceptsLag)
+    record Read(
+            byte[] shape,
+            ReadRequest request,
+            CutPreference preference,
+            long maxWaitNanos,
+            boolean acceptsLag,
+            long maxLagNanos)
             implements ViewMessage {}
 
     /**
@@ -47,7 +54,9 @@ public sealed interface ViewMessage extends Message {
         LAGGING,
         /** The node has no replica that has caught up. */
         UNAVAILABLE,
-        OVERLOADED
+        OVERLOADED,
+        /** The replica has not reached the requested cut, and lags by more than {@link Read#maxLagNanos}. */
+        FAR_BEHIND
     }
 
     /** Replaces the sender's pinned cuts for {@link #LEASE_NANOS}, unless a higher {@code sequence} has arrived. */

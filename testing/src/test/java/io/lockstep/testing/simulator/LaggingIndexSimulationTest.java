@@ -7,7 +7,13 @@ import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.stream.StreamMessage;
+import io.lockstep.simulation.SimulatedNetwork;
+import io.lockstep.testing.simulator.PageTraffic.Outcomes;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,14 +25,7 @@ class LaggingIndexSimulationTest extends ScriptedSimulationBase {
     @ParameterizedTest
     @CsvSource({"1, 300", "2, 300", "2, 1500"})
     void onlySessionsThatReadTheLaggingIndexFollowItAndNoneWaits(int partitionCount, int lagMillis) {
-        startCluster(
-                NODE_COUNT,
-                new ClusterSettings(4, 3, partitionCount, 0, ClusterSettings.AUTOMATIC, 1, 300),
-                id -> SERVER_IDS.contains(id)
-                        ? List.of(Role.CONTROLLER, Role.SHARD, Role.VIEW, Role.GATEWAY)
-                        : List.of(Role.PROJECTOR));
-        PageTraffic.createSchema(cluster);
-        new PageTraffic(cluster).startWriter(0);
+        startClusterWithWriter(partitionCount);
         String currentViewName = delayOneIndex(lagMillis);
         PageTraffic bothIndexes = new PageTraffic(cluster);
         SERVER_IDS.forEach(nodeId -> bothIndexes.startReader(nodeId, /* forgetsToken= */ false));
@@ -40,6 +39,101 @@ class LaggingIndexSimulationTest extends ScriptedSimulationBase {
                 .as("wait for the lagging index")
                 .isLessThan(5);
         assertThat(currentIndex.visibility.getPercentile(99)).as("visibility").isLessThan(100);
+    }
+
+    @Test
+    void pipelineFollowsAnIndexThatLagsByLessThanTheTimeout() {
+        startClusterWithWriter(2);
+        delayOneIndex(3000);
+        List<Map<String, Outcomes>> readers = startOpenLoopReaders(PageTraffic.PIPELINED, "");
+
+        runAndMeasure(readers, 8);
+
+        for (Map<String, Outcomes> reader : readers) {
+            reader.values().forEach(LaggingIndexSimulationTest::assertServedAtOnce);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, session, 8000", "1, latest, 8000", "1, session, 600000", "8, latest, 8000"})
+    void indexThatLagsBeyondTheTimeoutDelaysNoReadOfAnother(int poolSize, String consistency, int lagMillis) {
+        startClusterWithWriter(2);
+        String currentViewName = delayOneIndex(lagMillis);
+        List<Map<String, Outcomes>> readers =
+                startOpenLoopReaders(poolSize, "-c lockstep.read_consistency=" + consistency);
+
+        runAndMeasure(readers, 8);
+
+        for (Map<String, Outcomes> reader : readers) {
+            reader.forEach((viewName, outcomes) -> {
+                if (viewName.equals(currentViewName)) {
+                    assertServedAtOnce(outcomes);
+                } else {
+                    assertThat(outcomes.errors).containsOnly("55P03");
+                }
+            });
+        }
+    }
+
+    @Test
+    void refusalsEndWhenTheIndexCatchesUpAndSpareALoneReadAndALongerTimeout() {
+        startClusterWithWriter(2);
+        String laggingViewName = delayOneIndex(7000).equals("item_page") ? "item_detail" : "item_page";
+        runForSeconds(6);
+        var read = new SqlClient.Statement("SELECT version FROM " + laggingViewName + " WHERE id = 1");
+        List<SqlClient.Response> responses = new ArrayList<>();
+        new SqlClient(cluster, 0, "-c lockstep.read_consistency=latest").executePipelined(read, responses::add);
+        var pipeline = new SqlClient(cluster, 0, "-c lockstep.read_consistency=latest -c lockstep.wait_timeout=20s");
+        pipeline.executePipelined(read, responses::add);
+        pipeline.executePipelined(read, responses::add);
+        List<Map<String, Outcomes>> readers = startOpenLoopReaders(PageTraffic.PIPELINED, "");
+        runForSeconds(1);
+        assertThat(responses).isEmpty();
+
+        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
+        runAndMeasure(readers, 8);
+
+        assertThat(responses)
+                .hasSize(3)
+                .filteredOn(SqlClient.Response::isSuccess)
+                .hasSizeGreaterThanOrEqualTo(2);
+        for (Map<String, Outcomes> reader : readers) {
+            reader.values().forEach(LaggingIndexSimulationTest::assertServedAtOnce);
+        }
+    }
+
+    private void startClusterWithWriter(int partitionCount) {
+        startCluster(
+                NODE_COUNT,
+                new ClusterSettings(4, 3, partitionCount, 0, ClusterSettings.AUTOMATIC, 1, 300),
+                id -> SERVER_IDS.contains(id)
+                        ? List.of(Role.CONTROLLER, Role.SHARD, Role.VIEW, Role.GATEWAY)
+                        : List.of(Role.PROJECTOR));
+        PageTraffic.createSchema(cluster);
+        new PageTraffic(cluster).startWriter(0);
+    }
+
+    /** Node 0 lacks another partition than node 1, so both local and forwarded reads occur. */
+    private List<Map<String, Outcomes>> startOpenLoopReaders(int poolSize, String options) {
+        PageTraffic traffic = new PageTraffic(cluster);
+        return Stream.of(0, 1)
+                .map(nodeId -> traffic.startOpenLoopReader(nodeId, poolSize, options))
+                .toList();
+    }
+
+    /** Leaves in {@code readers} the outcomes of the two seconds that follow {@code warmUpSeconds}. */
+    private void runAndMeasure(List<Map<String, Outcomes>> readers, int warmUpSeconds) {
+        runForSeconds(warmUpSeconds);
+        readers.forEach(reader -> reader.values().forEach(Outcomes::clear));
+        runForSeconds(2);
+    }
+
+    private static void assertServedAtOnce(Outcomes outcomes) {
+        assertThat(outcomes.latencies.getCount()).as("answered reads").isGreaterThan(400);
+        assertThat(outcomes.errors).isEmpty();
+        assertThat(outcomes.latencies.getPercentile(99))
+                .as("wait behind the lagging index")
+                .isLessThan(100);
     }
 
     /** Finds a projector node of exactly one index, delays its frames, and returns the view of the other index. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import com.google.common.math.Quantiles;
 import com.google.common.math.Stats;
 import io.lockstep.gateway.token.Token;
@@ -11,6 +12,7 @@ import io.lockstep.simulation.Simulation;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.testing.simulator.SqlClient.Statement;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -19,10 +21,13 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Unpipelined page reads of two views beside a stream of writes, with their latencies in virtual time. Each write raises
+ * Page reads of two views beside a stream of writes, with their latencies in virtual time. Each write raises
  * the version of an item, and each read is checked against the versions that its session has seen in either view.
  */
 final class PageTraffic {
+    /** The pool size of a reader that pipelines instead. */
+    static final int PIPELINED = 1;
+
     private static final int ITEM_COUNT = 2000;
     private static final List<String> VIEW_NAMES = List.of("item_page", "item_detail");
     private static final long MAX_THINK_NANOS = MILLISECONDS.toNanos(4);
@@ -43,6 +48,10 @@ final class PageTraffic {
     static final class Latencies {
         private final List<Double> values = new ArrayList<>();
 
+        int getCount() {
+            return values.size();
+        }
+
         double getMean() {
             return Stats.meanOf(values);
         }
@@ -57,6 +66,17 @@ final class PageTraffic {
                     ? "none"
                     : "%.1f / %.1f / %.0f (%d)"
                             .formatted(getMean(), getPercentile(50), getPercentile(99), values.size());
+        }
+    }
+
+    /** The latencies of all answered reads, and the SQLSTATE of each failed one. */
+    static final class Outcomes {
+        final Latencies latencies = new Latencies();
+        final List<String> errors = new ArrayList<>();
+
+        void clear() {
+            latencies.values.clear();
+            errors.clear();
         }
     }
 
@@ -93,6 +113,46 @@ final class PageTraffic {
             }
             readItem(client, forgetsToken ? List.of(RESET_SESSION) : List.of(), drawItemId(), seenVersions, onDone);
         });
+    }
+
+    /**
+     * Starts a session that sends a read every few milliseconds, and returns their outcomes by view name. The reads are pipelined on
+     * one connection, or else queue for a pool of {@code poolSize} connections, each of which is a session.
+     */
+    Map<String, Outcomes> startOpenLoopReader(int nodeId, int poolSize, String options) {
+        Map<String, Outcomes> outcomes = Maps.toMap(viewNames, _ -> new Outcomes());
+        ArrayDeque<SqlClient> idleClients = new ArrayDeque<>();
+        Map<SqlClient, Map<Long, Long>> seenVersions = new HashMap<>();
+        while (idleClients.size() < poolSize) {
+            idleClients.add(new SqlClient(cluster, nodeId, options));
+        }
+        ArrayDeque<Consumer<SqlClient>> queuedReads = new ArrayDeque<>();
+        repeat(onSent -> {
+            String viewName = simulation.drawElement(viewNames);
+            long itemId = drawItemId();
+            long startNanos = simulation.nowNanos();
+            var statement = new Statement("SELECT version FROM " + viewName + " WHERE id = $1", itemId);
+            queuedReads.add(client -> client.executePipelined(statement, response -> {
+                record(outcomes.get(viewName).latencies, startNanos);
+                if (response.isSuccess()) {
+                    long version = Long.parseLong(response.results().getLast().getFirst());
+                    Long seen = seenVersions
+                            .computeIfAbsent(client, _ -> new HashMap<>())
+                            .put(itemId, version);
+                    checkState(seen == null || version >= seen, "P4: read version %s after %s", version, seen);
+                } else {
+                    outcomes.get(viewName).errors.add(response.sqlState());
+                }
+                if (poolSize != PIPELINED) {
+                    idleClients.add(client);
+                }
+            }));
+            while (!queuedReads.isEmpty() && !idleClients.isEmpty()) {
+                queuedReads.remove().accept(poolSize == PIPELINED ? idleClients.element() : idleClients.remove());
+            }
+            onSent.run();
+        });
+        return outcomes;
     }
 
     /** Makes all reads use only {@code name}. */

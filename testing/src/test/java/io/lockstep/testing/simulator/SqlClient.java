@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,7 @@ import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
-/** A PostgreSQL protocol client on a simulated connection, with one request in flight. */
+/** A PostgreSQL protocol client on a simulated connection. */
 public final class SqlClient implements SimulatedConnection.Client {
     public static final String CONNECTION_FAILURE = "08006";
     public static final Duration NO_TIMEOUT = Duration.ofDays(1);
@@ -41,6 +42,7 @@ public final class SqlClient implements SimulatedConnection.Client {
     private byte[] backendKey;
     private Map<Character, String> errorFields = new HashMap<>();
     private Consumer<Response> callback;
+    private final ArrayDeque<Consumer<Response>> laterCallbacks = new ArrayDeque<>();
     private Cancellable timeout = Cancellable.NONE;
     private boolean started;
     private String token = "";
@@ -139,6 +141,18 @@ public final class SqlClient implements SimulatedConnection.Client {
         connection.send(messages.toByteArray());
     }
 
+    /** Sends {@code statement} and a Sync without waiting for the responses to earlier requests. */
+    void executePipelined(Statement statement, Consumer<Response> onResponse) {
+        FrontendMessages messages = new FrontendMessages();
+        addExtendedQuery(messages, statement);
+        if (callback == null) {
+            callback = onResponse;
+        } else {
+            laterCallbacks.add(onResponse);
+        }
+        connection.send(messages.addSync().toByteArray());
+    }
+
     /** Returns the number of columns in each RowDescription of the last request. */
     List<Integer> getDescribedColumnCounts() {
         return describedColumnCounts;
@@ -219,7 +233,7 @@ public final class SqlClient implements SimulatedConnection.Client {
     private void completeRequest() {
         Response response = new Response(results, tags, notices, errorFields.get('C'), errorFields.get('M'));
         Consumer<Response> completed = callback;
-        callback = null;
+        callback = laterCallbacks.poll();
         results = new ArrayList<>();
         rows = new ArrayList<>();
         tags = new ArrayList<>();

@@ -229,6 +229,10 @@ final class ReadServer {
 
     private void awaitCut(PendingRead pending, ShapeReader.Behind behind) {
         long remainingNanos = pending.read().maxWaitNanos() - (loop.nowNanos() - pending.startNanos());
+        if (pending.shape().lagsBeyond(behind, pending.read().maxLagNanos())) {
+            pending.responder().accept(new ViewMessage.Declined(Reason.FAR_BEHIND));
+            return;
+        }
         if (remainingNanos <= 0) {
             pending.responder().accept(new ViewMessage.Declined(Reason.BEHIND));
             return;

@@ -7,6 +7,7 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.protocol.view.CutPreference;
+import io.lockstep.protocol.view.LagPolicy;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadRequest;
@@ -91,8 +92,15 @@ final class ShapeReader implements LocalViews.LocalRead {
     @Override
     public @Nullable LoopFuture<Boolean> awaitCut(ReadRequest request, boolean acceptsLag, long timeoutNanos) {
         return resolve(request, CutPreference.NONE, acceptsLag) instanceof Behind behind
+                        && !lagsBeyond(behind, LagPolicy.MIN_FAR_LAG_NANOS)
                 ? awaitCut(behind, acceptsLag, timeoutNanos)
                 : null;
+    }
+
+    boolean lagsBeyond(Behind behind, long maxLagNanos) {
+        return behind.tables != null
+                && MICROSECONDS.toNanos(service.cluster.computeLagMicros(behind.tables.getPublishedCut()))
+                        > maxLagNanos;
     }
 
     /** Returns null if too many reads wait. The wait also ends when the replica would lag if it published nothing. */

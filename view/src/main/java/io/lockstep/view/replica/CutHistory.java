@@ -1,8 +1,12 @@
 package io.lockstep.view.replica;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.view.LagPolicy;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.runtime.Address;
 import io.lockstep.view.table.IndexTables;
@@ -15,6 +19,14 @@ import java.util.stream.Stream;
 /** Decides which cuts the replicas of a node retain, from the recent progress of the cluster and from leased pins. */
 public final class CutHistory {
     public static final long TICK_NANOS = MILLISECONDS.toNanos(100);
+    /**
+     * A replica that lags by more holds back no read, because a hot key costs more to read at an older cut. By then all replicas refuse
+     * the reads that would wait for it.
+     */
+    public static final long MAX_HOLD_BACK_MICROS =
+            NANOSECONDS.toMicros(LagPolicy.MIN_FAR_LAG_NANOS + SECONDS.toNanos(1));
+
+    private static final int HOLD_BACK_TICKS = (int) (MICROSECONDS.toNanos(MAX_HOLD_BACK_MICROS) / TICK_NANOS) + 2;
     private static final int HISTORY_TICKS = 10;
     private static final int MAX_STALL_TICKS = 10;
 
@@ -24,7 +36,7 @@ public final class CutHistory {
     private record Lease(ViewMessage.PinCuts pins, long renewedNanos) {}
 
     /** The latest cut at each of the recent ticks, newest first. */
-    private final long[] recentCuts = new long[MAX_LAG_TICKS + 1];
+    private final long[] recentCuts = new long[Math.max(MAX_LAG_TICKS, HOLD_BACK_TICKS) + 1];
 
     private final Map<Address, Lease> leases = new LinkedHashMap<>();
     private long[] localPins = {};
@@ -36,7 +48,7 @@ public final class CutHistory {
     }
 
     public void onTick(long latestCut, long nowNanos) {
-        System.arraycopy(recentCuts, 0, recentCuts, 1, MAX_LAG_TICKS);
+        System.arraycopy(recentCuts, 0, recentCuts, 1, recentCuts.length - 1);
         recentCuts[0] = latestCut;
         if (leases.values().removeIf(lease -> nowNanos - lease.renewedNanos() > ViewMessage.PinCuts.LEASE_NANOS)) {
             collectPinnedCuts();
@@ -52,12 +64,12 @@ public final class CutHistory {
     }
 
     /**
-     * Keeps the cuts from {@code cut} on, as far as they are under 5 s old, for sessions that also read a lagging replica.
+     * Keeps the cuts from {@code cut} on, for about {@link #MAX_HOLD_BACK_MICROS} at most, for sessions that also read a lagging replica.
      * {@link Long#MAX_VALUE} lets the previous value stand until it has that age, because those sessions may be waiting.
      */
     public void setHeldBackCut(long cut) {
-        if (cut != Long.MAX_VALUE || heldBackCut < recentCuts[MAX_LAG_TICKS]) {
-            heldBackCut = Math.max(cut, recentCuts[MAX_LAG_TICKS]);
+        if (cut != Long.MAX_VALUE || heldBackCut < recentCuts[HOLD_BACK_TICKS]) {
+            heldBackCut = Math.max(cut, recentCuts[HOLD_BACK_TICKS]);
         }
     }
 

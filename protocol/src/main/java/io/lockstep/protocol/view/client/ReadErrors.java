@@ -18,6 +18,13 @@ final class ReadErrors {
             case BEHIND, LAGGING ->
                 new SqlError(SqlState.LOCK_NOT_AVAILABLE, "timed out waiting for " + subject + " to reach cut " + cut)
                         .withHint("Retry, or raise lockstep.wait_timeout. lockstep.view_positions shows the lag.");
+            case FAR_BEHIND ->
+                new SqlError(
+                                SqlState.LOCK_NOT_AVAILABLE,
+                                subject + " has not reached cut " + cut
+                                        + ", and lags by more than lockstep.wait_timeout")
+                        .withHint(
+                                "Retry later, or raise lockstep.wait_timeout. lockstep.view_positions shows the lag.");
             case EXPIRED, RETIRED ->
                 new SqlError(SqlState.SNAPSHOT_TOO_OLD, subject + " no longer has cut " + cut)
                         .withHint("Retry the statement or transaction.");

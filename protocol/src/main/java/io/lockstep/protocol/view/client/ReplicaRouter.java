@@ -58,6 +58,7 @@ final class ReplicaRouter {
     final ClusterView cluster;
     final EventLoop loop;
     final TimeoutQueue timeouts;
+    final FarBehindIndexes farBehind;
     private final PeerHealth peerHealth;
     private final SharedCallQueues queues;
     private final int localNodeId;
@@ -69,13 +70,14 @@ final class ReplicaRouter {
     private long stableCut;
     private long stableCutExpiryNanos;
 
-    ReplicaRouter(RpcEndpoint rpc, ClusterView cluster, PeerHealth peerHealth, SharedCallQueues queues) {
+    ReplicaRouter(RpcEndpoint rpc, ClusterView cluster, PeerHealth peerHealth, RoutingViewClient.NodeState nodeState) {
         this.peerHealth = peerHealth;
         this.rpc = rpc;
-        this.queues = queues;
+        this.queues = nodeState.queues;
         this.cluster = cluster;
         loop = rpc.endpoint().loop();
         timeouts = new TimeoutQueue(loop);
+        farBehind = new FarBehindIndexes(loop, nodeState.awaitedDataflowIds);
         localNodeId = rpc.endpoint().address().nodeId();
     }
 

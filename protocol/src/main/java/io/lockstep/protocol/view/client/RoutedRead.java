@@ -8,6 +8,7 @@ import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ViewBacklog;
 import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.view.LagPolicy;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.protocol.view.ViewMessage.Reason;
@@ -44,28 +45,31 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable, Replic
     /** The replica that has last reported work on a wide or costly row. While its call lasts, the read waits for it alone. */
     private @Nullable Integer workingNodeId;
 
+    private LagPolicy lagPolicy;
+    private boolean isWaitingAlone;
     private boolean isBetweenRounds;
     private boolean acceptsLag;
     private boolean hasBehindReplica;
     private boolean countsAsForwarded;
 
-    private RoutedRead(ReplicaRouter router, ViewQuery query, long timeoutNanos) {
+    private RoutedRead(ReplicaRouter router, ViewQuery query, long timeoutNanos, LagPolicy lagPolicy) {
         this.router = router;
         this.query = query;
         this.timeoutNanos = timeoutNanos;
+        this.lagPolicy = lagPolicy;
 
         startNanos = router.loop.nowNanos();
         acceptsLag = router.acceptsLag(query.dataflowId());
     }
 
-    static LoopFuture<Page> start(ReplicaRouter router, ViewQuery query, long timeoutNanos) {
-        var read = new RoutedRead(router, query, timeoutNanos);
+    static LoopFuture<Page> start(ReplicaRouter router, ViewQuery query, long timeoutNanos, LagPolicy lagPolicy) {
+        var read = new RoutedRead(router, query, timeoutNanos, lagPolicy);
         Dataflow dataflow = read.findDataflow();
         if (dataflow != null && router.isForwarded(dataflow, query.request())) {
             read.countsAsForwarded = true;
             router.addForwardedReads(1);
         }
-        if (dataflow == null || read.exceedsTimeout() || !read.trySend(dataflow)) {
+        if (dataflow == null || read.exceedsTimeout() || read.isKnownFarBehind() || !read.trySend(dataflow)) {
             router.timeouts.add(read, 0);
         }
         read.result.setOperation(read);
@@ -77,6 +81,10 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable, Replic
         if (countsAsForwarded) {
             countsAsForwarded = false;
             router.addForwardedReads(-1);
+        }
+        if (isWaitingAlone) {
+            isWaitingAlone = false;
+            router.farBehind.endWait(query.dataflowId());
         }
         router.timeouts.remove(this);
         callsByNodeId.values().forEach(Cancellable::cancel);
@@ -100,6 +108,28 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable, Replic
                 && timeoutNanos <= SECONDS.toNanos(ReplicaFailures.SLOW_STEP_SECONDS)
                 && MILLISECONDS.toNanos(delayMillis) > getRemainingNanos()
                 && router.cluster.isConnected();
+    }
+
+    private long getMaxLagNanos() {
+        return lagPolicy == LagPolicy.WAIT ? Long.MAX_VALUE : Math.max(timeoutNanos, LagPolicy.MIN_FAR_LAG_NANOS);
+    }
+
+    private boolean isKnownFarBehind() {
+        return router.farBehind.hasRefused(query, getMaxLagNanos());
+    }
+
+    /** Returns whether the read may wait although its index is far behind. A fan-out that will end in time is worth waiting for. */
+    private boolean tryStartLongWait() {
+        if (lagPolicy != LagPolicy.WAIT_ALONE) {
+            return false;
+        }
+        isWaitingAlone = router.farBehind.tryStartWait(query.dataflowId());
+        if (!isWaitingAlone && estimateDelayMillis() == 0) {
+            return false;
+        }
+        lagPolicy = LagPolicy.WAIT;
+        roundReasons.values().removeIf(reason -> reason == Reason.FAR_BEHIND);
+        return true;
     }
 
     private long estimateDelayMillis() {
@@ -136,6 +166,8 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable, Replic
         } else if (getRemainingNanos() <= (hasBehindReplica ? 0 : -GRACE_NANOS)
                 || (!roundReasons.isEmpty() && hasExceededLimit())) {
             fail(createError(hasBehindReplica ? Reason.BEHIND : Reason.UNAVAILABLE, dataflow));
+        } else if (isKnownFarBehind() && !tryStartLongWait()) {
+            fail(createError(Reason.FAR_BEHIND, dataflow));
         } else if (!trySend(dataflow)) {
             finishRound(dataflow);
         }
@@ -143,18 +175,25 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable, Replic
 
     private boolean trySend(Dataflow dataflow) {
         long nowNanos = router.loop.nowNanos();
-        ReplicaLink link = router.chooseLink(
-                dataflow.viewNodeIds().get(query.request().partition()),
-                id -> callsByNodeId.containsKey(id) || roundReasons.containsKey(id),
-                nowNanos);
+        ReplicaLink link =
+                router.chooseLink(dataflow.viewNodeIds().get(query.request().partition()), this::isExcluded, nowNanos);
         if (link == null) {
             return false;
         }
         long waitNanos = Math.clamp(timeoutNanos - (nowNanos - startNanos), 0, MAX_REPLICA_WAIT_NANOS);
-        var read = new ViewMessage.Read(query.shape(), query.request(), query.preference(), waitNanos, acceptsLag);
+        var read = new ViewMessage.Read(
+                query.shape(), query.request(), query.preference(), waitNanos, acceptsLag, getMaxLagNanos());
         callsByNodeId.put(link.nodeId, link.call(read, this));
         router.timeouts.add(this, router.getHedgeDelayNanos(link, query.request(), callsByNodeId.size()));
         return true;
+    }
+
+    /** A read that is about to be refused does not first wait for a node that is down. */
+    private boolean isExcluded(int nodeId) {
+        return callsByNodeId.containsKey(nodeId)
+                || roundReasons.containsKey(nodeId)
+                || (roundReasons.containsValue(Reason.FAR_BEHIND)
+                        && !router.cluster.metadata().isLive(nodeId));
     }
 
     private void finishRound(Dataflow dataflow) {
@@ -169,6 +208,12 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable, Replic
                 && roundReasons.containsValue(Reason.EXPIRED)
                 && !roundReasons.containsValue(Reason.BEHIND)) {
             fail(createError(Reason.EXPIRED, dataflow));
+        } else if (!isAwaitingLiveNode
+                && lagPolicy != LagPolicy.WAIT
+                && roundReasons.containsValue(Reason.FAR_BEHIND)
+                && !roundReasons.containsValue(Reason.BEHIND)) {
+            router.farBehind.recordRefusal(query, getMaxLagNanos());
+            advance();
         } else {
             isBetweenRounds = true;
             router.timeouts.add(this, ROUND_DELAY_NANOS);
@@ -199,7 +244,7 @@ final class RoutedRead extends TimeoutQueue.Entry implements Cancellable, Replic
     private void onDeclined(int nodeId, Reason reason) {
         callsByNodeId.remove(nodeId);
         roundReasons.put(nodeId, reason);
-        hasBehindReplica |= reason == Reason.BEHIND;
+        hasBehindReplica |= reason == Reason.BEHIND || reason == Reason.FAR_BEHIND;
         advance();
     }
 

@@ -6,6 +6,7 @@ import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.view.CutPreference;
 import io.lockstep.protocol.view.EncodedShape;
+import io.lockstep.protocol.view.LagPolicy;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
@@ -20,10 +21,18 @@ import io.lockstep.runtime.rpc.SharedCallQueues;
 import io.lockstep.sql.SqlException;
 import io.lockstep.storage.ByteKey;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads from the local replica when it can answer, and otherwise from the best reachable one. */
 public final class RoutingViewClient implements ViewClient {
+
+    /** What the clients of all loops of a node share: the batches of forwarded reads, and the reads that wait alone. Thread-safe. */
+    public static final class NodeState {
+        final SharedCallQueues queues = new SharedCallQueues();
+        final Set<Long> awaitedDataflowIds = ConcurrentHashMap.newKeySet();
+    }
 
     private final int lane;
     private final LocalViews localViews;
@@ -32,16 +41,15 @@ public final class RoutingViewClient implements ViewClient {
     private final CutPins pins;
 
     public RoutingViewClient(NodeRuntime runtime, int lane, ClusterView cluster, LocalViews localViews) {
-        this(runtime, lane, cluster, localViews, new SharedCallQueues());
+        this(runtime, lane, cluster, localViews, new NodeState());
     }
 
-    /** The clients with the same {@code queues} forward their reads in common batches. */
     public RoutingViewClient(
-            NodeRuntime runtime, int lane, ClusterView cluster, LocalViews localViews, SharedCallQueues queues) {
+            NodeRuntime runtime, int lane, ClusterView cluster, LocalViews localViews, NodeState nodeState) {
         this.lane = lane;
         this.localViews = localViews;
         RpcEndpoint rpc = RpcEndpoint.bindClient(runtime.network(), lane);
-        router = new ReplicaRouter(rpc, cluster, runtime.network().getPeerHealth(), queues);
+        router = new ReplicaRouter(rpc, cluster, runtime.network().getPeerHealth(), nodeState);
         sharedReads = new SharedReads(router);
         pins = new CutPins(rpc.endpoint());
     }
@@ -103,8 +111,9 @@ public final class RoutingViewClient implements ViewClient {
         }
 
         @Override
-        public LoopFuture<Page> read(ReadRequest request, CutPreference preference, long timeoutNanos) {
-            return sharedReads.read(createQuery(request, preference), timeoutNanos);
+        public LoopFuture<Page> read(
+                ReadRequest request, CutPreference preference, long timeoutNanos, LagPolicy lagPolicy) {
+            return sharedReads.read(createQuery(request, preference), timeoutNanos, lagPolicy);
         }
 
         @Override

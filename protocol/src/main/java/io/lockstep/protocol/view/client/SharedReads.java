@@ -3,6 +3,7 @@ package io.lockstep.protocol.view.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.view.LagPolicy;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.runtime.async.LoopFuture;
 import org.jspecify.annotations.Nullable;
@@ -66,14 +67,14 @@ final class SharedReads {
             if (ageNanos > BLOCKING_REFRESH_CUT_INTERVALS * getRefreshAgeNanos()) {
                 return null;
             }
-            startRead(query, getMaxAgeNanos());
+            startRead(query, getMaxAgeNanos(), LagPolicy.REFUSE);
         }
         return ageNanos > getMaxAgeNanos() ? null : result.page;
     }
 
-    LoopFuture<Page> read(ViewQuery query, long timeoutNanos) {
+    LoopFuture<Page> read(ViewQuery query, long timeoutNanos, LagPolicy lagPolicy) {
         if (ViewQuery.estimateBytes(query.shape(), query.request()) > ViewQuery.MAX_SMALL_BYTES) {
-            return RoutedRead.start(router, query, timeoutNanos);
+            return RoutedRead.start(router, query, timeoutNanos, lagPolicy);
         }
         int slot = getSlot(query);
         Result cached = results[slot];
@@ -87,15 +88,16 @@ final class SharedReads {
             return page;
         }
         CoalescedRead read = latestReads[slot];
-        if (read == null || !read.canServe(query, router.loop.nowNanos() + timeoutNanos, DEADLINE_TOLERANCE_NANOS)) {
-            read = startRead(query, timeoutNanos);
+        if (read == null
+                || !read.canServe(query, lagPolicy, router.loop.nowNanos() + timeoutNanos, DEADLINE_TOLERANCE_NANOS)) {
+            read = startRead(query, timeoutNanos, lagPolicy);
             latestReads[slot] = read;
         }
         return read.join();
     }
 
-    private CoalescedRead startRead(ViewQuery query, long timeoutNanos) {
-        return new CoalescedRead(router, query, timeoutNanos, page -> {
+    private CoalescedRead startRead(ViewQuery query, long timeoutNanos, LagPolicy lagPolicy) {
+        return new CoalescedRead(router, query, timeoutNanos, lagPolicy, page -> {
             if (page.next() == null && page.rows().length <= MAX_RESULT_BYTES) {
                 storeResult(new Result(query, page, router.loop.nowNanos()));
             }

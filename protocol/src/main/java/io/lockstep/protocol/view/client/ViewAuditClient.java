@@ -216,7 +216,9 @@ public final class ViewAuditClient {
     private void readPages(Scan scan, ReadRequest request) {
         Operation operation = scan.operation();
         operation.sendRequest(
-                new ViewMessage.Read(scan.shape(), request, CutPreference.NONE, REPLICA_WAIT_NANOS, true), response -> {
+                new ViewMessage.Read(
+                        scan.shape(), request, CutPreference.NONE, REPLICA_WAIT_NANOS, true, Long.MAX_VALUE),
+                response -> {
                     Page page = ((ViewMessage.Rows) response).page();
                     Consumer<Boolean> onAdded = operation.unlessStopped(needsMoreRows -> {
                         ReadRequest next = page.next();
