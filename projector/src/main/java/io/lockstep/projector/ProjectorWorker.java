@@ -208,7 +208,7 @@ final class ProjectorWorker {
                         resources.memory().input(),
                         resources.dirtyBudgetBytes(),
                         scheduler::wake),
-                new StreamSubscriber(runtime.network(), lane, cluster),
+                new StreamSubscriber(runtime.network(), lane, cluster, resources.dirtyBudgetBytes() / 8),
                 resources.onStoreFailure());
     }
 

@@ -23,7 +23,10 @@ final class InitialScan {
     /** A wider row is fetched only when it is needed, with memory for one of the largest size. */
     private static final int MAX_PREFETCHED_ROW_BYTES = 128 << 10;
 
-    private static final int MAX_PAGE_BYTES = ShardScanner.DEFAULT_PAGE_BYTES + MAX_PREFETCHED_ROW_BYTES;
+    /** A shard has one request in flight, so the size of a page bounds the rows per round trip. */
+    private static final int MAX_PAGE_BYTES = 1 << 20;
+
+    private static final int PAGES_PER_POOL = 128;
     private static final int MAX_WIDE_PAGE_BYTES = 17 << 20;
 
     /** {@code memory} is released after the last row of {@code page} has been processed. */
@@ -33,6 +36,7 @@ final class InitialScan {
     private final int[] shardIds;
     private final Cut cut;
     private final long storageId;
+    private final int pageBytes;
     private final ArrayDeque<ShardCursor> cursors = new ArrayDeque<>();
     private @Nullable MemoryReservation currentPageMemory;
     private int openedShardCount;
@@ -44,6 +48,10 @@ final class InitialScan {
         this.shardIds = shards.listShardIds();
         this.cut = cut;
         this.storageId = storageId;
+        pageBytes = Math.clamp(
+                inputs.memory().scanPages().getCapacityBytes() / PAGES_PER_POOL,
+                ShardScanner.DEFAULT_PAGE_BYTES,
+                MAX_PAGE_BYTES);
     }
 
     long rowCount() {
@@ -85,6 +93,10 @@ final class InitialScan {
         cursors.forEach(ShardCursor::close);
     }
 
+    private int getReservationBytes() {
+        return pageBytes + MAX_PREFETCHED_ROW_BYTES;
+    }
+
     private void releaseCurrentPage() {
         if (currentPageMemory != null) {
             currentPageMemory.release();
@@ -118,7 +130,7 @@ final class InitialScan {
                                 .reserveWhenAvailable(MAX_WIDE_PAGE_BYTES, inputs.loop(), this::fetchPage)
                         : inputs.memory()
                                 .scanPages()
-                                .reserveWhenAvailable(MAX_PAGE_BYTES, inputs.loop(), this::fetchPage);
+                                .reserveWhenAvailable(getReservationBytes(), inputs.loop(), this::fetchPage);
             }
             return pages.poll();
         }
@@ -131,9 +143,9 @@ final class InitialScan {
                     && failure == null
                     && !isNextRowWide
                     && pages.size() < PREFETCHED_PAGE_COUNT
-                    && pool.getReservedBytes() + MAX_PAGE_BYTES <= pool.getCapacityBytes() / 2) {
+                    && pool.getReservedBytes() + getReservationBytes() <= pool.getCapacityBytes() / 2) {
                 MemoryReservation memory = pool.createReservation();
-                if (memory.tryGrow(MAX_PAGE_BYTES)) {
+                if (memory.tryGrow(getReservationBytes())) {
                     fetchPage(memory);
                 }
             }
@@ -153,7 +165,7 @@ final class InitialScan {
                             storageId,
                             requireNonNull(nextKey),
                             KeyCodec.prefixEnd(new byte[0]),
-                            ShardScanner.DEFAULT_PAGE_BYTES,
+                            pageBytes,
                             ShardMessage.ScanRequest.Access.FORWARD,
                             null)
                     .withMaxRowBytes(isNextRowWide ? Integer.MAX_VALUE : MAX_PREFETCHED_ROW_BYTES);

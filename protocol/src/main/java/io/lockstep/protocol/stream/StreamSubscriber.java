@@ -27,8 +27,7 @@ import java.util.function.Supplier;
 public final class StreamSubscriber {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
 
-    /** The frames that wait in all subscriptions together. */
-    private static final int MAX_QUEUED_BYTES = 16 << 20;
+    private static final int MIN_QUEUE_CAPACITY_BYTES = 16 << 20;
 
     private static final int MIN_WINDOW_BYTES = 8 << 10;
     private static final int LINK_TIMEOUT_TICKS = 1200;
@@ -54,6 +53,7 @@ public final class StreamSubscriber {
     private final Map<Address, IncomingLink> links = new LinkedHashMap<>();
     private final Map<List<Watermark>, CombinedWatermark> watermarksBySources = new LinkedHashMap<>();
     private final FrameDemands demands = new FrameDemands();
+    private final long queueCapacityBytes;
     private long queuedBytes;
     private final PeerHealth peerHealth;
     private long tickCount;
@@ -62,8 +62,13 @@ public final class StreamSubscriber {
     private ClusterMetadata metadataAtLastTick;
     private boolean isTickScheduled;
 
-    /** Binds an endpoint on {@code lane}. */
     public StreamSubscriber(Network network, int lane, ClusterView cluster) {
+        this(network, lane, cluster, MIN_QUEUE_CAPACITY_BYTES);
+    }
+
+    /** Binds an endpoint on {@code lane}. {@code queueCapacityBytes}, or at least 16 MiB, limits the frames of all subscriptions together. */
+    public StreamSubscriber(Network network, int lane, ClusterView cluster, long queueCapacityBytes) {
+        this.queueCapacityBytes = Math.max(queueCapacityBytes, MIN_QUEUE_CAPACITY_BYTES);
         this.cluster = cluster;
         endpoint = network.bindEphemeral(lane, this::onMessage);
         metadataAtLastTick = cluster.metadata();
@@ -122,7 +127,7 @@ public final class StreamSubscriber {
 
     int computeWindowBytes() {
         return Math.clamp(
-                MAX_QUEUED_BYTES / Math.max(1, openChannelCount), MIN_WINDOW_BYTES, StreamMessage.WINDOW_BYTES);
+                queueCapacityBytes / Math.max(1, openChannelCount), MIN_WINDOW_BYTES, StreamMessage.WINDOW_BYTES);
     }
 
     void addQueuedBytes(long byteCount) {
@@ -131,7 +136,7 @@ public final class StreamSubscriber {
 
     /** Returns whether frames that exceed their windows have used up the memory. */
     boolean isFull() {
-        return queuedBytes > MAX_QUEUED_BYTES;
+        return queuedBytes > queueCapacityBytes;
     }
 
     long getLatestCut() {
