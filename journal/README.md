@@ -72,7 +72,8 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Projector operators over packed rows](design/packed-operators.md)
 - [The cost of partitioned projectors](design/projector-scale-out.md): its choice of a replica is **superseded** by [redundant streams](design/redundant-streams.md)
 - [Frames from the faster projector replica](design/redundant-streams.md)
-- [A dataflow on one pair of projectors](design/projector-spans.md)
+- [A dataflow on one pair of projectors](design/projector-spans.md), since removed
+- [Projectors move only with the nodes](design/projector-moves.md)
 - [Automatic partition counts](design/partition-counts.md)
 - [Reading projector state ahead](design/projector-read-ahead.md)
 - [State that several indexes repeat](design/shared-state.md): measured, not built

@@ -9,7 +9,7 @@ Both counts were 1 unless an operator set them. On 24 machines, every node would
 | Option | Verdict |
 | --- | --- |
 | Start with one partition, and split when memory or a loop fills | A count changes only by a rebuild. It would fall into the first bulk load, with two copies in a memory that is already full |
-| **Derive the counts from the nodes, and adapt only the placement to the data and the load** | Built. [Projector spans](projector-spans.md) and [the replicas of busy view partitions](placement.md) are the adaptive parts |
+| **Derive the counts from the nodes, and adapt only the placement to the data and the load** | Built. [The replicas of busy view partitions](placement.md) are the adaptive part; [that of the projectors](projector-moves.md) was removed |
 
 ## The rules
 

@@ -1,5 +1,7 @@
 # A dataflow on one pair of projectors
 
+**This design has been removed**; [the next entry](projector-moves.md) says why. 6d2cffe2 has its last version, and the schedule that is named below.
+
 ## Problem
 
 With [redundant streams](redundant-streams.md), a cut still crossed two exchanges among eight pairs of machines, and waited for the slowest pair each time. On 24 shared machines, the first stage

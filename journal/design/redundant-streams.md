@@ -15,7 +15,7 @@ only after it had been three cuts behind for half a second. So every cut waited 
 | Ask the sibling once a cut is late | Not built. It hides only stalls longer than its timer and a round trip, and most stalls are shorter |
 | **Both replicas send, and the consumer takes the first copy** | Below |
 
-[A later entry](projector-spans.md) combines this with partitions that exchange within one machine.
+[A later entry](projector-spans.md) combined this with partitions that exchange within one machine, which [did not last](projector-moves.md).
 
 ## Design
 

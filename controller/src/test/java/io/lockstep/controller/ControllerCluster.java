@@ -15,10 +15,8 @@ import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.ControllerClient;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
-import io.lockstep.protocol.cluster.FanOutProgress;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.NodeDescriptor;
-import io.lockstep.protocol.cluster.ProjectorUsage;
 import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
@@ -58,7 +56,6 @@ import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
-import java.util.function.ToDoubleBiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,8 +89,6 @@ final class ControllerCluster {
         }
     }
 
-    private record BusyTime(long busyNanos, long updateNanos) {}
-
     @FunctionalInterface
     interface ClientCall<T> {
         LoopFuture<T> start(ControllerClient client);
@@ -111,19 +106,8 @@ final class ControllerCluster {
 
     IntToLongFunction readLoadByPartition = _ -> 0;
 
-    /** By dataflow id and node id, the share of the node's projectors that all partitions of the dataflow would use. */
-    ToDoubleBiFunction<Long, Integer> projectorLoad = (_, _) -> 0;
-
-    int loopCpuPercent;
-
-    /** How many further cuts the projectors report to be behind. */
-    int projectorLagCuts;
-
     /** How many cuts the replicas on a node are behind. */
     IntUnaryOperator lagCutsByNodeId = _ -> 0;
-
-    /** What each projector partition reports while it scans. */
-    long scannedRowCount;
 
     long maxAppliedCut = Long.MAX_VALUE;
 
@@ -133,7 +117,6 @@ final class ControllerCluster {
     private final ClusterBootstrap bootstrap;
     private final IntFunction<List<Role>> rolesByNodeId;
     private final Map<ReplicaId, Long> readCosts = new HashMap<>();
-    private final Map<ReplicaId, BusyTime> busyTimes = new HashMap<>();
     private final Map<Long, Cut> observedCuts = new HashMap<>();
 
     ControllerCluster(long seed, int nodeCount) {
@@ -352,19 +335,6 @@ final class ControllerCluster {
                 new ReplicaId(dataflow.id(), partition, nodeId), load / HEARTBEATS_PER_SECOND, Long::sum);
     }
 
-    private long advanceBusyNanos(int nodeId, Dataflow dataflow, int partition) {
-        double load = projectorLoad.applyAsDouble(dataflow.id(), nodeId)
-                / dataflow.projectorNodeIds().size();
-        long nowNanos = simulation.nowNanos();
-        return busyTimes
-                .merge(
-                        new ReplicaId(dataflow.id(), partition, nodeId),
-                        new BusyTime(0, nowNanos),
-                        (last, _) -> new BusyTime(
-                                last.busyNanos() + (long) (load * (nowNanos - last.updateNanos())), nowNanos))
-                .busyNanos();
-    }
-
     private List<ReplicaProgress> listProgress(int nodeId, ClusterView view) {
         List<ReplicaProgress> replicas = new ArrayList<>();
         for (Dataflow dataflow : view.metadata().dataflows().values()) {
@@ -382,19 +352,14 @@ final class ControllerCluster {
                                 dataflow.id(),
                                 role,
                                 partition,
-                                role == Role.PROJECTOR ? cutNumber - projectorLagCuts : cutNumber,
                                 cutNumber,
-                                scannedRowCount,
-                                scannedRowCount,
+                                failure == null ? cutNumber : ReplicaProgress.NO_CUT,
+                                0,
+                                0,
                                 failure,
                                 role == Role.VIEW ? advanceReadCost(nodeId, dataflow, partition) : 0,
                                 /* hasRowErrors= */ false,
-                                ReplicaProgress.NO_PIN,
-                                FanOutProgress.NONE,
-                                role == Role.PROJECTOR
-                                        ? new ProjectorUsage(
-                                                advanceBusyNanos(nodeId, dataflow, partition), loopCpuPercent)
-                                        : ProjectorUsage.NONE));
+                                ReplicaProgress.NO_PIN));
                     }
                 }
             }

@@ -17,6 +17,7 @@ import io.lockstep.runtime.Address;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.storage.StateStoreFactory;
 import io.lockstep.storage.StorageException;
@@ -32,11 +33,14 @@ import org.slf4j.LoggerFactory;
 /** The projector role of a node. It divides the dataflow partitions that are placed on it among its workers. */
 public final class ProjectorHost {
     private static final int MAX_WORKER_COUNT = 8;
+
+    /** The sibling may be the only replica left, and its frames share its links with the pages of these downloads. */
+    private static final long MAX_DOWNLOAD_COUNT = 4;
+
     private static final Logger LOG = LoggerFactory.getLogger(ProjectorHost.class);
 
     private final List<ProjectorWorker> workers = new ArrayList<>();
     private final EventLoop loop;
-    private final ClusterView cluster;
     private final ProjectorStore store;
     private final CheckpointServer checkpointServer;
     private final RetryBackoff storeBackoff = new RetryBackoff();
@@ -51,7 +55,6 @@ public final class ProjectorHost {
             ProjectorMemory memory) {
         ShardInputs.deleteSpillFiles(runtime.disk());
         loop = runtime.loop(Service.PROJECTOR.lane());
-        this.cluster = cluster;
         store = new ProjectorStore(stores);
         checkpointServer = new CheckpointServer(loop, store, this::hasCheckpoint, this::onTransferFailure);
         int[] lanes = selectWorkerLanes(runtime.loopCount(), memory.maxWorkerCount());
@@ -64,6 +67,7 @@ public final class ProjectorHost {
                 store,
                 cacheBudget,
                 memory,
+                new MemoryPool("projector_downloads", MAX_DOWNLOAD_COUNT * CheckpointServer.PAGE_BYTES),
                 memory.stateBytes() / workerCount,
                 failure -> loop.execute(() -> onStoreFailure(failure)));
         for (int index = 0; index < workerCount; index++) {
@@ -115,10 +119,8 @@ public final class ProjectorHost {
     }
 
     private ProjectorWorker getWorker(StreamId streamId) {
-        return workers.get(ProjectorWorker.computeIndex(
-                cluster.metadata().dataflows().get(streamId.dataflowId()),
-                streamId.producerPartition(),
-                workers.size()));
+        return workers.get(
+                ProjectorWorker.computeIndex(streamId.dataflowId(), streamId.producerPartition(), workers.size()));
     }
 
     private boolean hasCheckpoint(byte[] prefix, long minimumCut) {

@@ -7,7 +7,6 @@ import io.lockstep.projector.stage.StageId;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.FanOutProgress;
-import io.lockstep.protocol.cluster.ProjectorUsage;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
@@ -75,21 +74,22 @@ final class ProjectorReplica {
     }
 
     /** Thread-safe. */
-    ReplicaProgress getProgress(int workerCount, int loopCpuPercent) {
+    ReplicaProgress getProgress() {
         long appliedCut = stages.isEmpty() ? ReplicaProgress.NO_CUT : Long.MAX_VALUE;
         long durableCut = appliedCut;
         long scannedRowCount = 0;
         long totalRowCount = 0;
-        long busyNanos = 0;
+        boolean isCopying = false;
         SqlError failure = startFailure;
         FanOutProgress fanOut = FanOutProgress.NONE;
         for (StageReplica stage : stages) {
+            // A stage publishes the result of a copy before it stops reporting the copy.
+            isCopying |= stage.isCopying();
             StageReplica.Status status = stage.status();
             appliedCut = Math.min(appliedCut, status.getCompletedCut());
             durableCut = Math.min(durableCut, status.durableCut());
             if (status.stage() != null) {
                 fanOut = fanOut.combine(status.stage().getFanOutProgress());
-                busyNanos += status.stage().getBusyNanos();
             }
             if (status.tables() != null) {
                 scannedRowCount += status.tables().getScannedRowCount();
@@ -102,15 +102,15 @@ final class ProjectorReplica {
                 Role.PROJECTOR,
                 partition,
                 toReportedCut(appliedCut),
-                toReportedCut(durableCut),
+                // The copied checkpoints can be of any retained cut.
+                isCopying ? definition.startCut().number() : toReportedCut(durableCut),
                 scannedRowCount,
                 totalRowCount,
                 failure,
                 /* readCost= */ 0,
                 /* hasRowErrors= */ false,
                 ReplicaProgress.NO_PIN,
-                fanOut,
-                new ProjectorUsage(busyNanos / workerCount, loopCpuPercent));
+                fanOut);
     }
 
     private long toReportedCut(long cut) {

@@ -5,6 +5,7 @@ import io.lockstep.projector.stage.StageServices;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.stream.StreamSubscriber;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,6 +17,7 @@ record ProjectorServices(
         StageServices stages,
         ShardInputs shardInputs,
         StreamSubscriber subscriber,
+        MemoryPool downloads,
         Consumer<Exception> onStoreFailure) {
     EventLoop loop() {
         return rpc.endpoint().loop();

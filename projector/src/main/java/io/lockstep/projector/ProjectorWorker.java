@@ -59,7 +59,6 @@ final class ProjectorWorker {
     private static final long FLUSH_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
     private static final long DELETION_POLL_NANOS = MILLISECONDS.toNanos(10);
-    private static final long CPU_INTERVAL_NANOS = SECONDS.toNanos(4);
     private static final long DISK_SPACE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
     /** What the workers of a node share. {@code dirtyBudgetBytes} applies to each of them. */
@@ -70,6 +69,7 @@ final class ProjectorWorker {
             StateStore store,
             CacheBudget cacheBudget,
             ProjectorMemory memory,
+            MemoryPool downloads,
             long dirtyBudgetBytes,
             Consumer<Exception> onStoreFailure) {}
 
@@ -88,7 +88,6 @@ final class ProjectorWorker {
     private final Set<PartitionId> deletingPartitions = new HashSet<>();
     private volatile List<ProjectorReplica> publishedReplicas = List.of();
     private volatile boolean isStarted;
-    private volatile int loopCpuPercent;
     private volatile boolean hasWaitingReplicas;
 
     /** Set while the store is being replaced. */
@@ -109,17 +108,9 @@ final class ProjectorWorker {
         loop.execute(this::start);
     }
 
-    /**
-     * Returns the index of the worker that runs a partition. Dataflows with one home run equal partitions on one worker, which
-     * then receives their entries once, unless that would leave workers unused.
-     */
-    static int computeIndex(@Nullable Dataflow dataflow, int partition, int workerCount) {
-        if (dataflow == null) {
-            return 0;
-        }
-        boolean usesAllWorkers = dataflow.definition().projectorPartitions() > workerCount;
-        return Math.floorMod(
-                (usesAllWorkers ? dataflow.projectorSpan().homeSet() : dataflow.id()) + partition, workerCount);
+    /** Returns the index of the worker that runs a partition of a dataflow. */
+    static int computeIndex(long dataflowId, int partition, int workerCount) {
+        return Math.floorMod(dataflowId + partition, workerCount);
     }
 
     /** Thread-safe. */
@@ -129,7 +120,7 @@ final class ProjectorWorker {
 
     /** Thread-safe. */
     Stream<ReplicaProgress> listProgress() {
-        return publishedReplicas.stream().map(replica -> replica.getProgress(workerCount, loopCpuPercent));
+        return publishedReplicas.stream().map(ProjectorReplica::getProgress);
     }
 
     /** Passes a subscriber's message to this worker's event loop. Thread-safe. */
@@ -209,6 +200,7 @@ final class ProjectorWorker {
                         resources.dirtyBudgetBytes(),
                         scheduler::wake),
                 new StreamSubscriber(runtime.network(), lane, cluster, resources.dirtyBudgetBytes() / 8),
+                resources.downloads(),
                 resources.onStoreFailure());
     }
 
@@ -228,7 +220,6 @@ final class ProjectorWorker {
         }
         isStarted = true;
         measureDiskSpace();
-        measureCpuShare(loop.nowNanos(), loop.cpuNanos());
         loop.schedule(CHECKPOINT_INTERVAL_NANOS, this::requestCheckpoints);
     }
 
@@ -262,7 +253,7 @@ final class ProjectorWorker {
         Map<PartitionId, Dataflow> placed = new LinkedHashMap<>();
         for (Dataflow dataflow : cluster.metadata().dataflows().values()) {
             for (int partition = 0; partition < dataflow.projectorNodeIds().size(); partition++) {
-                if (computeIndex(dataflow, partition, workerCount) == index
+                if (computeIndex(dataflow.id(), partition, workerCount) == index
                         && dataflow.projectorNodeIds().get(partition).contains(runtime.nodeId())) {
                     placed.put(new PartitionId(dataflow.id(), partition), dataflow);
                 }
@@ -295,8 +286,7 @@ final class ProjectorWorker {
         listStages().forEach(stage -> orphans.remove(new ByteKey(stage.id().toPrefix())));
         orphans.removeIf(prefix -> {
             StageId id = StageId.fromPrefix(prefix.bytes());
-            return computeIndex(cluster.metadata().dataflows().get(id.dataflowId()), id.partition(), workerCount)
-                            != index
+            return computeIndex(id.dataflowId(), id.partition(), workerCount) != index
                     || waiting.contains(new PartitionId(id.dataflowId(), id.partition()));
         });
         StoreUpdate update = new StoreUpdate();
@@ -343,15 +333,6 @@ final class ProjectorWorker {
             loop.schedule(DISK_SPACE_INTERVAL_NANOS, this::measureDiskSpace);
         };
         loop.runBlocking(runtime.disk()::usableBytes, onMeasured, _ -> onMeasured.accept(0L));
-    }
-
-    private void measureCpuShare(long startNanos, long startCpuNanos) {
-        loop.schedule(CPU_INTERVAL_NANOS, () -> {
-            long nowNanos = loop.nowNanos();
-            long cpuNanos = loop.cpuNanos();
-            loopCpuPercent = (int) (100 * (cpuNanos - startCpuNanos) / Math.max(1, nowNanos - startNanos));
-            measureCpuShare(nowNanos, cpuNanos);
-        });
     }
 
     private void flushCheckpoints() {

@@ -30,6 +30,7 @@ import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.protocol.stream.StreamSubscriber;
 import io.lockstep.protocol.stream.Subscription;
 import io.lockstep.protocol.transfer.CheckpointDownload;
+import io.lockstep.protocol.transfer.CheckpointServer;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.memory.MemoryLimitException;
@@ -64,7 +65,7 @@ final class StageReplica implements OperatorResources {
 
     private @Nullable TableInput tables;
     private volatile Status status = new Status(null, null, ReplicaProgress.NO_CUT, null);
-    private boolean isCopying;
+    private volatile boolean isCopying;
     private @Nullable Runnable onDeleted;
     private int copyAttemptCount;
 
@@ -96,6 +97,11 @@ final class StageReplica implements OperatorResources {
 
     Status status() {
         return status;
+    }
+
+    /** Returns whether a download of a sibling's checkpoint is queued or running. Thread-safe. */
+    boolean isCopying() {
+        return isCopying;
     }
 
     /** Returns whether subscribers read the output of this stage. */
@@ -315,32 +321,41 @@ final class StageReplica implements OperatorResources {
         if (onDeleted != null) {
             return;
         }
+        isCopying = true;
+        var _ = services.downloads().reserveWhenAvailable(CheckpointServer.PAGE_BYTES, services.loop(), page -> {
+            downloadCheckpoint(isComplete -> {
+                page.release();
+                onCopyFinished(isComplete);
+            });
+        });
+    }
+
+    private void downloadCheckpoint(Consumer<Boolean> onFinished) {
         List<Integer> siblings = services.getReplicaNodeIds(definition.id(), id.partition()).stream()
                 .filter(nodeId -> nodeId != services.nodeId())
                 .toList();
-        if (siblings.isEmpty()) {
-            onCopyFinished(false);
+        if (siblings.isEmpty() || onDeleted != null) {
+            onFinished.accept(false);
             return;
         }
-        isCopying = true;
-        Address sibling = Service.PROJECTOR.addressOn(siblings.get(copyAttemptCount++ % siblings.size()));
+        // An attempt on a node that is down would delay the queued downloads by its timeouts.
+        List<Integer> liveSiblings =
+                siblings.stream().filter(services.cluster().metadata()::isLive).toList();
+        List<Integer> candidates = liveSiblings.isEmpty() ? siblings : liveSiblings;
+        Address sibling = Service.PROJECTOR.addressOn(candidates.get(copyAttemptCount++ % candidates.size()));
         CheckpointDownload.start(
-                services.rpc(),
-                sibling,
-                services.stages().store(),
-                id.toPrefix(),
-                minimumCopiedCut,
-                this::onCopyFinished);
+                services.rpc(), sibling, services.stages().store(), id.toPrefix(), minimumCopiedCut, onFinished);
     }
 
     private void onCopyFinished(boolean isComplete) {
+        if (isComplete && onDeleted == null) {
+            LOG.info("{} resumes from a sibling's checkpoint", id);
+            startStage();
+        }
         isCopying = false;
         if (onDeleted != null) {
             delete(onDeleted);
-        } else if (isComplete) {
-            LOG.info("{} resumes from a sibling's checkpoint", id);
-            startStage();
-        } else {
+        } else if (!isComplete) {
             services.loop().schedule(COPY_RETRY_NANOS, this::copyFromSibling);
         }
     }

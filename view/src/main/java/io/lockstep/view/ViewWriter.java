@@ -3,7 +3,6 @@ package io.lockstep.view;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.CutAgeTimer;
-import io.lockstep.protocol.cluster.ProjectorUsage;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
@@ -146,8 +145,7 @@ final class ViewWriter {
                             replica.readCost(),
                             replica.hasRowErrors(),
                             replica.oldestPinnedCut(),
-                            replica.fanOut(),
-                            ProjectorUsage.NONE);
+                            replica.fanOut());
                 })
                 .toList();
     }

@@ -283,7 +283,7 @@ public final class ControllerLeader {
         sessions.releaseOrphans();
         feeds.superviseFeeds();
         orphanedLocks.releaseLocks();
-        supervisor.superviseDataflows(backlogMonitor.backlog());
+        supervisor.superviseDataflows();
         retention.advanceRetainedCut();
         uncommitted.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
     }

@@ -12,7 +12,6 @@ import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowMap;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.MergedCuts;
-import io.lockstep.protocol.cluster.ProjectorSpan;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogDelta;
 import java.util.ArrayList;
@@ -47,8 +46,7 @@ public record MetadataDelta(
             List<List<Integer>> viewNodeIds,
             long activeFromCut,
             long retiredAtCut,
-            MergedCuts mergedCuts,
-            @Nullable ProjectorSpan projectorSpan) {
+            MergedCuts mergedCuts) {
         public static DataflowChange of(Dataflow dataflow) {
             return new DataflowChange(
                     dataflow.id(),
@@ -56,19 +54,12 @@ public record MetadataDelta(
                     dataflow.viewNodeIds(),
                     dataflow.activeFromCut(),
                     dataflow.retiredAtCut(),
-                    dataflow.mergedCuts(),
-                    dataflow.projectorSpan());
+                    dataflow.mergedCuts());
         }
 
         Dataflow applyTo(Dataflow base) {
             return new Dataflow(
-                    base.definition(),
-                    projectorNodeIds,
-                    viewNodeIds,
-                    activeFromCut,
-                    retiredAtCut,
-                    mergedCuts,
-                    Objects.requireNonNullElse(projectorSpan, base.projectorSpan()));
+                    base.definition(), projectorNodeIds, viewNodeIds, activeFromCut, retiredAtCut, mergedCuts);
         }
     }
 

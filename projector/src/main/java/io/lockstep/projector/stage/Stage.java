@@ -113,7 +113,6 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     private long sliceEndBytes;
     private long sliceStartNanos;
     private long stepRunningNanos;
-    private volatile long busyNanos;
     private @Nullable Long computationStartNanos;
 
     /** Resumes from the stored checkpoint, or starts at the start cut of {@code definition} if there is none. */
@@ -175,11 +174,6 @@ public final class Stage implements StepContext, SharedWatermark.Member {
                 + (computationStartNanos == null
                         ? 0
                         : services.scheduler().getLoop().nowNanos() - computationStartNanos);
-    }
-
-    /** Returns the duration of all slices. Thread-safe. */
-    public long getBusyNanos() {
-        return busyNanos;
     }
 
     /** Returns how much the current step has written to the store. */
@@ -437,11 +431,8 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         inputs.forEach(input -> input.resume(completedCut + 1));
     }
 
-    /** Records a slice. {@code isWithinStep} if it neither started nor finished a step. */
-    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes.
-    void recordSlice(long nanos, boolean isWithinStep) {
-        busyNanos += nanos;
-        stepRunningNanos += isWithinStep ? nanos : 0;
+    void addStepRunningNanos(long nanos) {
+        stepRunningNanos += nanos;
     }
 
     /** Runs steps up to the latest cut. A failure stops only this stage, because its state can be recomputed. */

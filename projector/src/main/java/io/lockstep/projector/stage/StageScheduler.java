@@ -240,9 +240,11 @@ public final class StageScheduler {
     private void runSlice(Stage stage) {
         boolean wasInStep = stage.isInStep();
         long startCut = stage.completedCut();
-        long startNanos = loop.nowNanos();
+        long startNanos = wasInStep ? loop.nowNanos() : 0;
         Stage.Outcome outcome = stage.runSlice();
-        stage.recordSlice(loop.nowNanos() - startNanos, wasInStep && stage.completedCut() == startCut);
+        if (wasInStep && stage.completedCut() == startCut) {
+            stage.addStepRunningNanos(loop.nowNanos() - startNanos);
+        }
         if (wasInStep || stage.isInStep()) {
             cache.evictExcess();
         }

@@ -13,7 +13,7 @@ import java.util.Objects;
  *
  * @param shardCount fixed for the life of the cluster
  * @param viewPartitions a count, or {@link #AUTOMATIC}
- * @param projectorPartitions a count, or {@link #AUTOMATIC}, under which a dataflow runs on its {@link ProjectorSpan}
+ * @param projectorPartitions a count, or {@link #AUTOMATIC}
  * @param viewReplicas replicas of each view partition, or {@link #AUTOMATIC} to use all view nodes
  * @param cutIntervalMillis the interval between cuts under load, or {@link #AUTOMATIC} to derive it from the node count
  * @param historyRetentionSeconds how long cuts stay available to scans and to resumed change feeds

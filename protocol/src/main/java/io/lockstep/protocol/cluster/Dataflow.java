@@ -11,7 +11,6 @@ import java.util.List;
  * @param activeFromCut the first readable cut, or {@link #NEVER} while it is building
  * @param retiredAtCut the first cut that is no longer readable, or {@link #NEVER}
  * @param mergedCuts the cuts that the dataflow skips in order to catch up
- * @param projectorSpan where the controller moves the projectors, if their count is automatic
  */
 public record Dataflow(
         DataflowDefinition definition,
@@ -19,8 +18,7 @@ public record Dataflow(
         List<List<Integer>> viewNodeIds,
         long activeFromCut,
         long retiredAtCut,
-        MergedCuts mergedCuts,
-        ProjectorSpan projectorSpan) {
+        MergedCuts mergedCuts) {
     public static final long NEVER = Long.MAX_VALUE;
 
     /** The stages of the life cycle, in order. */
@@ -31,25 +29,13 @@ public record Dataflow(
         RETIRED
     }
 
-    public Dataflow {
-        // Earlier releases stored none.
-        projectorSpan = projectorSpan != null ? projectorSpan : ProjectorSpan.createFull(definition);
-    }
-
     public Dataflow(
             DataflowDefinition definition,
             List<List<Integer>> projectorNodeIds,
             List<List<Integer>> viewNodeIds,
             long activeFromCut,
             long retiredAtCut) {
-        this(
-                definition,
-                projectorNodeIds,
-                viewNodeIds,
-                activeFromCut,
-                retiredAtCut,
-                MergedCuts.NONE,
-                ProjectorSpan.createFull(definition));
+        this(definition, projectorNodeIds, viewNodeIds, activeFromCut, retiredAtCut, MergedCuts.NONE);
     }
 
     public long id() {
@@ -65,8 +51,7 @@ public record Dataflow(
         int partitionCount = projectorNodeIds.size();
         int projectorCount = partitionCount == 1
                 ? 0
-                : (int) projectorNodeIds.stream().distinct().count()
-                        * projectorNodeIds.getFirst().size();
+                : partitionCount * projectorNodeIds.getFirst().size();
         int viewReplicaCount =
                 viewNodeIds.isEmpty() ? 0 : viewNodeIds.getFirst().size();
         return projectorCount + Math.ceilDiv(viewNodeIds.size(), partitionCount) * viewReplicaCount;
@@ -89,25 +74,18 @@ public record Dataflow(
     }
 
     public Dataflow withPlacement(List<List<Integer>> projectors, List<List<Integer>> views) {
-        return new Dataflow(definition, projectors, views, activeFromCut, retiredAtCut, mergedCuts, projectorSpan);
+        return new Dataflow(definition, projectors, views, activeFromCut, retiredAtCut, mergedCuts);
     }
 
     public Dataflow withMergedCuts(MergedCuts cuts) {
-        return new Dataflow(
-                definition, projectorNodeIds, viewNodeIds, activeFromCut, retiredAtCut, cuts, projectorSpan);
-    }
-
-    public Dataflow withProjectorSpan(ProjectorSpan span) {
-        return new Dataflow(definition, projectorNodeIds, viewNodeIds, activeFromCut, retiredAtCut, mergedCuts, span);
+        return new Dataflow(definition, projectorNodeIds, viewNodeIds, activeFromCut, retiredAtCut, cuts);
     }
 
     public Dataflow activateAt(long cutNumber) {
-        return new Dataflow(
-                definition, projectorNodeIds, viewNodeIds, cutNumber, retiredAtCut, mergedCuts, projectorSpan);
+        return new Dataflow(definition, projectorNodeIds, viewNodeIds, cutNumber, retiredAtCut, mergedCuts);
     }
 
     public Dataflow retireAt(long cutNumber) {
-        return new Dataflow(
-                definition, projectorNodeIds, viewNodeIds, activeFromCut, cutNumber, mergedCuts, projectorSpan);
+        return new Dataflow(definition, projectorNodeIds, viewNodeIds, activeFromCut, cutNumber, mergedCuts);
     }
 }

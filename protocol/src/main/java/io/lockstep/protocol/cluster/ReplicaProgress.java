@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param role {@link Role#PROJECTOR} or {@link Role#VIEW}
  * @param appliedCut the last cut that is completely processed, or {@link #NO_CUT} during the initial scan or a copy
- * @param checkpointCut the cut from which the replica resumes after a crash, or {@link #NO_CUT}
+ * @param checkpointCut the cut from which the replica resumes after a crash, or {@link #NO_CUT}. With a {@code failure}, a
+ *     cut says that the replica is recovering, and still needs the history after that cut.
  * @param rowsDone table rows that a projector's initial scan has consumed, or the rows that a view replica has stored before its first cut
  * @param rowsTotal an estimate of the final {@code rowsDone}
  * @param failure why the replica cannot continue without a sibling's state. Once all live replicas of a partition
@@ -29,8 +30,7 @@ public record ReplicaProgress(
         long readCost,
         boolean hasRowErrors,
         long oldestPinnedCut,
-        FanOutProgress fanOut,
-        ProjectorUsage usage) {
+        FanOutProgress fanOut) {
     public static final long NO_CUT = -1;
 
     /** Also what a release without {@code oldestPinnedCut} reports. */
@@ -60,7 +60,6 @@ public record ReplicaProgress(
                 readCost,
                 hasRowErrors,
                 oldestPinnedCut,
-                FanOutProgress.NONE,
-                ProjectorUsage.NONE);
+                FanOutProgress.NONE);
     }
 }

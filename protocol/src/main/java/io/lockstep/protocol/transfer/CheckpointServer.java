@@ -26,10 +26,11 @@ import org.slf4j.LoggerFactory;
 
 /** Serves each {@link CheckpointDownload} from one snapshot. The owning role passes it the {@link Fetch} requests. */
 public final class CheckpointServer {
+    public static final int PAGE_BYTES = 1 << 20;
+
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointServer.class);
     private static final int MAX_TRANSFERS = 64;
     private static final int MAX_RUNNING_READS = 2;
-    private static final int PAGE_BYTES = 1 << 20;
     private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
     /** Decides whether the store now holds a complete checkpoint under {@code prefix}, at {@code minimumCut} or later. */

@@ -10,7 +10,6 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.FanOutProgress;
-import io.lockstep.protocol.cluster.ProjectorUsage;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
@@ -202,8 +201,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                 running == null ? 0 : running.getTables().getReadCost(),
                 running != null && hasRowErrors(running.getTables()),
                 running == null ? ReplicaProgress.NO_PIN : findOldestPinnedCut(running.getTables()),
-                running == null ? FanOutProgress.NONE : running.getFanOutProgress(),
-                ProjectorUsage.NONE);
+                running == null ? FanOutProgress.NONE : running.getFanOutProgress());
     }
 
     private boolean hasRowErrors(IndexTables tables) {

@@ -12,9 +12,7 @@ import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
-import io.lockstep.protocol.cluster.ProjectorSpan;
 import io.lockstep.protocol.cluster.Role;
-import io.lockstep.protocol.cluster.ViewBacklog;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.ArrayList;
@@ -24,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToIntBiFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,7 +42,6 @@ public final class DataflowPlacer {
     private final PinRetention pins;
     private final RebalancingGate rebalancing;
     private final PartitionCountUpdater partitionCounts;
-    private final ProjectorBalancer balancer;
     private final SlowSetMonitor slowProjectors;
     private @Nullable LayoutInputs plannedInputs;
 
@@ -61,7 +60,6 @@ public final class DataflowPlacer {
         this.readLoads = new ReadLoadMonitor(uncommitted, nodes);
         this.partitionCounts = new PartitionCountUpdater(uncommitted, rebalancing);
         this.slowProjectors = new SlowSetMonitor(uncommitted, nodes);
-        this.balancer = new ProjectorBalancer(uncommitted, nodes, rebalancing);
     }
 
     /** Adds a hidden dataflow and returns its id. Throws 57P03, and changes nothing, if a role has no live node. */
@@ -78,17 +76,7 @@ public final class DataflowPlacer {
                 projectors.size(),
                 views.size(),
                 uncommitted.metadata().current().settings().resolveFanOutBudgetRows());
-        ProjectorSpan span = balancer.chooseInitialSpan(
-                definition, views.stream().mapToInt(List::size).sum());
-        uncommitted
-                .metadata()
-                .putDataflow(new Dataflow(
-                                definition,
-                                balancer.mapPartitions(span, projectors.size(), projectors),
-                                views,
-                                Dataflow.NEVER,
-                                Dataflow.NEVER)
-                        .withProjectorSpan(span));
+        uncommitted.metadata().putDataflow(new Dataflow(definition, projectors, views, Dataflow.NEVER, Dataflow.NEVER));
         return id;
     }
 
@@ -109,40 +97,22 @@ public final class DataflowPlacer {
         uncommitted
                 .metadata()
                 .putDataflow(new Dataflow(
-                                target.definition().createRestoreSource(id, startCut, partitions),
-                                PartitionPlanner.selectLiveNodes(metadata, Role.PROJECTOR, target.projectorNodeIds()),
-                                Collections.nCopies(views.size(), List.of()),
-                                Dataflow.NEVER,
-                                Dataflow.NEVER)
-                        .withProjectorSpan(target.projectorSpan()));
+                        target.definition().createRestoreSource(id, startCut, partitions),
+                        PartitionPlanner.selectLiveNodes(metadata, Role.PROJECTOR, target.projectorNodeIds()),
+                        Collections.nCopies(views.size(), List.of()),
+                        Dataflow.NEVER,
+                        Dataflow.NEVER));
     }
 
-    void updateTargetLayouts(ViewBacklog backlog) {
+    void updateTargetLayouts() {
         updateLayouts(rebalancing.isOpen());
         balanceReadLoad();
         replaceSlowProjectors();
-        balancer.balanceLoads(backlog);
-    }
-
-    /** Replaces the projectors of a hidden dataflow whose scan is large. Replicas emit identical streams, so the views continue. */
-    void spreadLargeScan(Dataflow dataflow) {
-        List<List<Integer>> layout = getLayout(Role.PROJECTOR);
-        if (!balancer.shouldSpreadScan(dataflow)
-                || layout.size() != dataflow.projectorNodeIds().size()) {
-            return;
-        }
-        List<List<Integer>> liveLayout =
-                PartitionPlanner.selectLiveNodes(uncommitted.metadata().current(), Role.PROJECTOR, layout);
-        if (liveLayout.stream().noneMatch(List::isEmpty)) {
-            Dataflow spread = balancer.spreadDataflow(dataflow, "its initial scan is large");
-            uncommitted.metadata().putDataflow(spread.withPlacement(liveLayout, spread.viewNodeIds()));
-        }
     }
 
     /** Takes one step toward the target layout with an active dataflow, and returns whether further ones are needed. */
     boolean moveDataflow(Dataflow dataflow) {
-        List<List<Integer>> projectors =
-                listTargetProjectors(dataflow, getLayout(Role.PROJECTOR).size());
+        List<List<Integer>> projectors = getLayout(Role.PROJECTOR);
         Dataflow moved = dataflow.withPlacement(
                 planStep(dataflow, Role.PROJECTOR, projectors),
                 pins.addPinnedReplicas(dataflow, planStep(dataflow, Role.VIEW, getLayout(Role.VIEW))));
@@ -153,15 +123,13 @@ public final class DataflowPlacer {
 
     /** Like {@link #moveDataflow}. A feed is never rebuilt, so it may have another number of partitions than the layout. */
     void moveChangeFeed(Dataflow feed) {
-        List<List<Integer>> targets =
-                listTargetProjectors(feed, feed.projectorNodeIds().size());
+        List<List<Integer>> layout = getLayout(Role.PROJECTOR);
+        List<List<Integer>> targets = IntStream.range(0, feed.projectorNodeIds().size())
+                .mapToObj(partition -> layout.get(partition % layout.size()))
+                .toList();
         uncommitted
                 .metadata()
                 .putDataflow(feed.withPlacement(planStep(feed, Role.PROJECTOR, targets), feed.viewNodeIds()));
-    }
-
-    private List<List<Integer>> listTargetProjectors(Dataflow dataflow, int partitionCount) {
-        return balancer.mapPartitions(dataflow.projectorSpan(), partitionCount, getLayout(Role.PROJECTOR));
     }
 
     private void updateLayouts(boolean mayRebalance) {
@@ -243,46 +211,40 @@ public final class DataflowPlacer {
         if (layout.size() != current.size() || layout.equals(current)) {
             return current;
         }
-        // A contraction is not urgent, and all its copies arrive on the same links.
-        boolean isSequential = role == Role.PROJECTOR
-                && Set.copyOf(layout).size() < Set.copyOf(current).size();
-        boolean isCopying = false;
         List<List<Integer>> result = new ArrayList<>();
         for (int partition = 0; partition < layout.size(); partition++) {
-            List<Integer> target = layout.get(partition);
-            if (isSequential && isCopying && current.get(partition).stream().allMatch(this::isHealthyProjector)) {
-                result.add(current.get(partition));
-                continue;
-            }
-            Set<Integer> nodeIds = new TreeSet<>(target);
-            if (!canTakeOver(dataflow, role, partition, target)) {
-                isCopying |= nodeIds.addAll(current.get(partition));
+            Set<Integer> nodeIds = new TreeSet<>(layout.get(partition));
+            if (!canTakeOver(dataflow, role, partition, layout.get(partition))) {
+                nodeIds.addAll(current.get(partition));
             }
             result.add(List.copyOf(nodeIds));
         }
         return result;
     }
 
-    private boolean isHealthyProjector(int nodeId) {
-        ClusterNode node = uncommitted.metadata().findNode(nodeId);
-        return node != null && node.isUp() && node.mayHost(Role.PROJECTOR);
-    }
-
-    private boolean canTakeOver(Dataflow dataflow, Role role, int partition, List<Integer> nodeIds) {
-        // The projectors of an overloaded dataflow cannot catch up before their old replicas have left.
+    private boolean canTakeOver(Dataflow dataflow, Role role, int partition, List<Integer> targetIds) {
+        // If all projectors lag, the targets need only be as current as the old ones.
         long baseLagCuts = role == Role.PROJECTOR ? health.findLeastLagCuts(dataflow, partition) : 0;
         DataflowHealth.Partition state = health.assessReplicas(
-                dataflow.id(), role, partition, nodeIds, baseLagCuts + DataflowHealth.TOLERATED_LAG_CUTS);
+                dataflow.id(), role, partition, targetIds, baseLagCuts + DataflowHealth.TOLERATED_LAG_CUTS);
         return state.isCaughtUp()
                 && state.failures().isEmpty()
-                && (role != Role.PROJECTOR
-                        || health.assessReplicas(
-                                                dataflow.id(),
-                                                role,
-                                                partition,
-                                                nodeIds,
-                                                baseLagCuts + HANDOVER_LAG_CUTS)
-                                        .caughtUpCount()
-                                > 0);
+                && (role != Role.PROJECTOR || preservesCurrentProjectors(dataflow, partition, targetIds, baseLagCuts));
+    }
+
+    /**
+     * Returns whether {@code targetIds} have as many current replicas as the present placement, up to their number. So the loss
+     * of a node costs no more after a move than before it. See journal/design/projector-moves.md.
+     */
+    private boolean preservesCurrentProjectors(
+            Dataflow dataflow, int partition, List<Integer> targetIds, long baseLagCuts) {
+        ToIntBiFunction<List<Integer>, Integer> countWithinLag = (nodeIds, lagCuts) -> health.assessReplicas(
+                        dataflow.id(), Role.PROJECTOR, partition, nodeIds, baseLagCuts + lagCuts)
+                .caughtUpCount();
+        int currentCount = countWithinLag.applyAsInt(
+                dataflow.projectorNodeIds().get(partition), DataflowHealth.CAUGHT_UP_LAG_CUTS);
+        return countWithinLag.applyAsInt(targetIds, HANDOVER_LAG_CUTS) > 0
+                && countWithinLag.applyAsInt(targetIds, DataflowHealth.CAUGHT_UP_LAG_CUTS)
+                        >= Math.min(currentCount, targetIds.size());
     }
 }

@@ -14,7 +14,6 @@ import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.ReplicaFailures;
-import io.lockstep.protocol.cluster.ViewBacklog;
 import io.lockstep.sql.SqlError;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -74,14 +73,12 @@ public final class DataflowSupervisor {
         this.retiredTimer = new ConditionTimer(uncommitted);
     }
 
-    public void superviseDataflows(ViewBacklog backlog) {
-        placer.updateTargetLayouts(backlog);
+    public void superviseDataflows() {
+        placer.updateTargetLayouts();
         List<Dataflow> selected = worklist.selectDataflows(health.listUnhealthyDataflows());
         for (Dataflow dataflow : selected) {
             if (dataflow.definition().isChangeFeed()) {
                 placer.moveChangeFeed(dataflow);
-            } else if (dataflow.state() == Dataflow.State.BUILDING) {
-                placer.spreadLargeScan(dataflow);
             }
             if (dataflow.state() != Dataflow.State.ACTIVE || placer.moveDataflow(dataflow)) {
                 worklist.markUnsettled(dataflow);

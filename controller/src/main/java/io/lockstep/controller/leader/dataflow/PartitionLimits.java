@@ -83,10 +83,6 @@ public final class PartitionLimits {
         long viewCount = countReplicas(metadata, node, Role.VIEW, settings.chosenViewPartitions(), viewReplicas);
         long projectorCount = countReplicas(
                 metadata, node, Role.PROJECTOR, settings.chosenProjectorPartitions(), settings.projectorReplicas());
-        if (settings.projectorPartitions() == ClusterSettings.AUTOMATIC) {
-            // A third of the replica sets may run all partitions.
-            projectorCount = Math.min(settings.chosenProjectorPartitions(), 3 * projectorCount);
-        }
         return Math.max(0, viewCount - 1) * VIEW_REPLICA_BYTES
                 + Math.max(0, projectorCount - 1) * PROJECTOR_REPLICA_BYTES
                 + projectorCount * (settings.chosenViewPartitions() - 1) * DESTINATION_BYTES;

@@ -76,7 +76,7 @@ public final class RetentionPolicy {
         }
     }
 
-    /** A replica without a known checkpoint needs the start cut. Dead and failed replicas need nothing. */
+    /** A replica without a known checkpoint needs the start cut. Dead replicas need nothing, nor do failed ones unless they are copying. */
     private long findOldestCheckpoint(Dataflow dataflow, Role role) {
         long oldest = Long.MAX_VALUE;
         List<List<Integer>> nodeIds = dataflow.getNodeIds(role);
@@ -88,6 +88,7 @@ public final class RetentionPolicy {
                         && node.liveness() != ClusterNode.Liveness.DEAD
                         && (progress == null
                                 || progress.failure() == null
+                                || progress.checkpointCut() != ReplicaProgress.NO_CUT
                                 || ReplicaFailures.isSlowStep(progress.failure()))) {
                     oldest = Math.min(oldest, progress == null ? ReplicaProgress.NO_CUT : progress.checkpointCut());
                 }
