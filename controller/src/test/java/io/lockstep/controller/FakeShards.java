@@ -71,6 +71,7 @@ final class FakeShards {
                         shardId,
                         entry.term(),
                         entry.index(),
+                        0,
                         Longs.fromByteArray(entry.toPayload()),
                         PrepareStatus.NONE);
             }

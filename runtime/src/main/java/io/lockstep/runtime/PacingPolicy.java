@@ -43,6 +43,12 @@ public record PacingPolicy(long minRoundIntervalNanos, long cutIntervalNanos) {
     /** For each cut a projector sends to every partition, and to both replicas of each if its sibling is down. */
     private static final long CUT_INTERVAL_NANOS_PER_PROJECTOR_PARTITION = MILLISECONDS.toNanos(2);
 
+    /** A log entry of this size has dozens of rows. */
+    public static final int MIN_BULK_ENTRY_BYTES = 4096;
+
+    private static final int BULK_CUTS_PER_VIEW_LAG = 4;
+    private static final long MAX_BULK_CUT_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
     /** More reports per cut lower the delay of a commit, at the price of messages to the controller. */
     private static final int MIN_REPORTS_PER_CUT = 3;
 
@@ -93,6 +99,15 @@ public record PacingPolicy(long minRoundIntervalNanos, long cutIntervalNanos) {
     /** Returns the interval after a cut that added {@code entryCount} entries. */
     public long computeCutIntervalNanos(long entryCount) {
         return Math.min(entryCount * CUT_INTERVAL_NANOS_PER_ENTRY, cutIntervalNanos);
+    }
+
+    /**
+     * Returns the interval before a cut that would add only entries of {@link #MIN_BULK_ENTRY_BYTES} or more. While views lag,
+     * such rows become readable hardly later, and a larger cut costs the views much less per row. See
+     * journal/design/bulk-cuts.md.
+     */
+    public static long computeBulkCutIntervalNanos(long viewLagNanos) {
+        return Math.min(viewLagNanos / BULK_CUTS_PER_VIEW_LAG, MAX_BULK_CUT_INTERVAL_NANOS);
     }
 
     /**

@@ -21,6 +21,7 @@ import io.lockstep.replication.SnapshotReader;
 import io.lockstep.replication.SnapshotWriter;
 import io.lockstep.replication.StateMachine;
 import io.lockstep.runtime.Address;
+import io.lockstep.runtime.PacingPolicy;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.memory.MemoryReservation;
@@ -79,6 +80,7 @@ final class ShardReplica implements StateMachine {
     private @Nullable ShardLeader leader;
     private final ResponseCache responses = new ResponseCache();
     private boolean publishScheduled;
+    private long bulkEntryCount;
 
     /** No version in the log is higher, unless {@link #canAppend} has seen it stored. */
     private long uncheckedCatalogVersion;
@@ -152,6 +154,7 @@ final class ShardReplica implements StateMachine {
     @Override
     public void apply(EntryView entry) {
         state.apply(entry);
+        bulkEntryCount = entry.length() >= PacingPolicy.MIN_BULK_ENTRY_BYTES ? bulkEntryCount + 1 : 0;
         if (state.getLastFenceIndex() == state.appliedIndex()) {
             context.leaderServices().forgetParentKeys(state.takeEndedFences());
         }
@@ -220,6 +223,7 @@ final class ShardReplica implements StateMachine {
                     shardId,
                     position.term(),
                     position.index(),
+                    bulkEntryCount,
                     leader.findSettledCatalogVersion(),
                     state.createPrepareStatus(cut));
         }

@@ -61,7 +61,7 @@ final class GroupReporter {
         this.groups = new GroupAgent(endpoint.address().nodeId(), replication, view);
         this.reportTimer = WriteStage.REPORT.registerTimer(runtime.metrics());
         this.commits = new Commit[view.metadata().shardCount()];
-        Arrays.setAll(commits, shardId -> new Commit(shardId, 0, 0, 0, PrepareStatus.NONE));
+        Arrays.setAll(commits, shardId -> new Commit(shardId, 0, 0, 0, 0, PrepareStatus.NONE));
         this.nextFlushNanos = loop.nowNanos();
         this.controllerLeaderId = view.metadata().controller().leaderId();
         this.awaitedCut = view.latestCut();
@@ -69,9 +69,9 @@ final class GroupReporter {
         loop.execute(this::tick);
     }
 
-    void reportCommit(int shardId, long term, long index, long catalogVersion, PrepareStatus prepares) {
+    void reportCommit(int shardId, long term, long index, long bulkEntryCount, long catalogVersion, PrepareStatus prepares) {
         leadershipsUnsent |= term != commits[shardId].term();
-        commits[shardId] = new Commit(shardId, term, index, catalogVersion, prepares);
+        commits[shardId] = new Commit(shardId, term, index, bulkEntryCount, catalogVersion, prepares);
         unsentShards.set(shardId);
         if (!flushTask.isScheduled()) {
             sampleReportStage(shardId, index);

@@ -56,10 +56,10 @@ final class NodeReporter implements StatusReporter {
     }
 
     @Override
-    public void reportCommit(int shardId, long term, long index, long catalogVersion, PrepareStatus prepares) {
+    public void reportCommit(int shardId, long term, long index, long bulkEntryCount, long catalogVersion, PrepareStatus prepares) {
         groupReporters
                 .get(ShardLane.ofShard(shardId, groupReporters.size()).index())
-                .reportCommit(shardId, term, index, catalogVersion, prepares);
+                .reportCommit(shardId, term, index, bulkEntryCount, catalogVersion, prepares);
     }
 
     /** Passes the positions of the shards whose leadership by this node a quorum confirms after this call. */

@@ -19,6 +19,7 @@ public record CommitList(byte[] bytes) {
         output.writeVarInt(commit.shardId());
         output.writeVarLong(commit.term());
         output.writeVarLong(commit.index());
+        output.writeVarLong(commit.bulkEntryCount());
         output.writeVarLong(commit.catalogVersion());
         commit.prepares().write(output);
     }
@@ -28,6 +29,7 @@ public record CommitList(byte[] bytes) {
         while (input.hasRemaining()) {
             action.accept(new Commit(
                     input.readVarInt(),
+                    input.readVarLong(),
                     input.readVarLong(),
                     input.readVarLong(),
                     input.readVarLong(),

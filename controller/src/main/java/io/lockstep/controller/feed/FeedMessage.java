@@ -92,8 +92,12 @@ public sealed interface FeedMessage extends Message {
     /** Asks for a {@link GroupReport} of the shards whose leadership a quorum confirms after this request. */
     record ConfirmCommits() implements FeedMessage {}
 
-    /** A committed position, at or before which the shard's log has reached {@code catalogVersion}. */
-    record Commit(int shardId, long term, long index, long catalogVersion, PrepareStatus prepares) {}
+    /**
+     * A committed position, at or before which the shard's log has reached {@code catalogVersion}.
+     *
+     * @param bulkEntryCount how many consecutive entries up to {@code index} have the size of a bulk write
+     */
+    record Commit(int shardId, long term, long index, long bulkEntryCount, long catalogVersion, PrepareStatus prepares) {}
 
     /**
      * A group that the sender leads.

@@ -1,5 +1,7 @@
 package io.lockstep.controller.leader.dataflow;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.ClusterNode;
@@ -86,6 +88,8 @@ public final class BacklogMonitor {
             }
         }
         lastAdvances = advances;
+        uncommitted.setViewLag(MILLISECONDS.toNanos(
+                entries.stream().mapToLong(ViewBacklog.Entry::lagMillis).max().orElse(0)));
         backlog = new ViewBacklog(
                 cuts.latestCut().number(),
                 uncommitted.loop().wallClockMicros(),

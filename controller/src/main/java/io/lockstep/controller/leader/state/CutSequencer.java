@@ -6,6 +6,7 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.CutCodec;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.PacingPolicy;
 import java.util.List;
 
 /** Accumulates the committed positions that shards report, and turns them into the next cut. */
@@ -17,7 +18,10 @@ final class CutSequencer {
     private final CommittedPrepares prepares;
     private Cut latestCut;
     private long nextCutNanos;
+    private long latestCutNanos;
+    private long bulkIntervalNanos;
     private boolean uncoveredCommits;
+    private boolean uncoveredSmallEntries;
 
     CutSequencer(EventLoop loop, Cut latestCut) {
         this.loop = loop;
@@ -27,6 +31,7 @@ final class CutSequencer {
         this.catalogVersions = new long[latestCut.shardCount()];
         this.prepares = new CommittedPrepares(latestCut);
         this.nextCutNanos = loop.nowNanos();
+        this.latestCutNanos = nextCutNanos;
     }
 
     Cut latestCut() {
@@ -39,6 +44,7 @@ final class CutSequencer {
         catalogVersions[shardId] = Math.max(catalogVersions[shardId], commit.catalogVersion());
         if (commit.index() > indexes[shardId]) {
             prepares.advanceShard(shardId, indexes[shardId], commit.prepares());
+            uncoveredSmallEntries |= commit.index() - commit.bulkEntryCount() > indexes[shardId];
             terms[shardId] = commit.term();
             indexes[shardId] = commit.index();
             uncoveredCommits = true;
@@ -57,6 +63,15 @@ final class CutSequencer {
         return nextCutNanos - loop.nowNanos();
     }
 
+    void setViewLag(long lagNanos) {
+        bulkIntervalNanos = PacingPolicy.computeBulkCutIntervalNanos(lagNanos);
+    }
+
+    /** Returns how much longer the uncovered commits may wait for more bulk writes. A single small entry ends that wait. */
+    long computeBulkDelayNanos() {
+        return uncoveredSmallEntries ? 0 : latestCutNanos + bulkIntervalNanos - loop.nowNanos();
+    }
+
     /** Returns the next cut in {@link CutCodec} format. */
     byte[] makeCut(ClusterMetadata metadata) {
         Cut previous = latestCut;
@@ -68,6 +83,8 @@ final class CutSequencer {
                 indexes.clone(),
                 prepares.toArrays());
         uncoveredCommits = false;
+        uncoveredSmallEntries = false;
+        latestCutNanos = loop.nowNanos();
         long intervalNanos =
                 metadata.getPacingPolicy().computeCutIntervalNanos(latestCut.countEntries() - previous.countEntries());
         // A cut may be early to share a replication round, which must not raise the average rate.

@@ -37,6 +37,7 @@ public final class UncommittedState {
     private boolean cutRequired;
     private boolean flushScheduled;
     private boolean cutTimerScheduled;
+    private boolean bulkTimerScheduled;
     private boolean closed;
 
     public UncommittedState(
@@ -105,6 +106,11 @@ public final class UncommittedState {
     public void recordCommits(CommitList commits) {
         commits.forEach(cuts::recordCommit);
         scheduleCut();
+    }
+
+    /** Sets the lag of the slowest view, which spaces the cuts of bulk writes. */
+    public void setViewLag(long lagNanos) {
+        cuts.setViewLag(lagNanos);
     }
 
     public boolean haveAllShardsReached(long catalogVersion) {
@@ -176,11 +182,26 @@ public final class UncommittedState {
                 || callbacksByUncommittedEntry.size() >= MAX_UNCOMMITTED_ENTRIES) {
             return;
         }
+        long bulkDelayNanos = cuts.computeBulkDelayNanos();
+        if (bulkDelayNanos > 0) {
+            scheduleBulkTimer(bulkDelayNanos);
+            return;
+        }
         cutTimerScheduled = true;
         replication.scheduleBeforeRound(cuts.computeDelayNanos(), () -> {
             cutTimerScheduled = false;
             cutRequired |= cuts.hasUncoveredCommits();
             flush();
         });
+    }
+
+    private void scheduleBulkTimer(long delayNanos) {
+        if (!bulkTimerScheduled) {
+            bulkTimerScheduled = true;
+            schedule(delayNanos, () -> {
+                bulkTimerScheduled = false;
+                scheduleCut();
+            });
+        }
     }
 }
