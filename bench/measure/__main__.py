@@ -33,6 +33,7 @@ def parse_options() -> argparse.Namespace:
     host.add_argument("--servers", type=parse_hosts, required=True, help="such as a,b:6000,db[0-23]")
     host.add_argument("--generators", type=parse_hosts, required=True, help="the first one leads the run")
     host.add_argument("--data-dir", type=Path, required=True, help="a later run continues with the data in it")
+    host.add_argument("--until-stopped", action="store_true", help="a server outlives the run, and applies no faults")
     local = commands.add_parser("local", parents=[run, reporting], help="run all parts on this machine, and report")
     local.add_argument("--nodes", type=int, default=12)
     local.add_argument("--cores-per-node", type=int, default=2)
@@ -63,7 +64,7 @@ def run_host(options: argparse.Namespace) -> None:
     context = Context(schedule, options.servers, options.generators, options.launcher, output_directory)
     context.record_event("host", role=role, index=index, core_count=len(os.sched_getaffinity(0)))
     if role == "server":
-        run_server(context, index, options.data_dir)
+        run_server(context, index, options.data_dir, options.until_stopped)
     else:
         run_generator(context, index)
 

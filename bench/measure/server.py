@@ -159,12 +159,14 @@ def list_rotating_faults(step: Step, node_count: int) -> list[Fault]:
     ]
 
 
-def run_server(context: Context, node_id: int, data_directory: Path) -> None:
+def run_server(context: Context, node_id: int, data_directory: Path, runs_until_stopped: bool) -> None:
     data_directory.mkdir(parents=True, exist_ok=True)
     context.record_event("disk", fsync_millis=measure_fsync_millis(data_directory))
     node = Node(context, node_id, data_directory / f"node-{node_id}")
     try:
         start_sampler(context.output_directory, node.read_counters)
+        while runs_until_stopped:
+            signal.pause()
         for announcement in follow_announcements(context):
             node.start_step(context.schedule.steps[announcement.step_index], announcement)
     finally:
