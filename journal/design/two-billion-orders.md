@@ -11,6 +11,11 @@ We first planned 48 machines of eight cores. Only 24 GB of their 32 GiB disks tu
 more often, so that 7% of what pages need does not fit in memory. We chose them because a full disk stops the run, whereas a miss usually hits the operating system's cache. The schedule has run only on three local nodes with
 little data.
 
+## The question for the rehearsal
+
+How fast does a machine of that shape load once `seller_dashboard` exceeds its memory, and how much disk do the load and the rebuild take at their peaks? Nodes on one machine share a disk and a page cache, and have
+no network that costs CPU time. Eight machines with an eighth of the orders and partitions are the fewest that give each the same share as in the full run, with one view and one projector replica.
+
 ## Measurements
 
 One node of 6g on four cores of a machine that was oversubscribed several times, so only the sizes count. Each is one run.
