@@ -14,6 +14,8 @@ import io.lockstep.replication.SnapshotReader;
 import io.lockstep.replication.SnapshotWriter;
 import io.lockstep.replication.StateMachine;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.PacingPolicy;
+import java.util.Arrays;
 
 /** Real Raft groups without table state, hosted according to the placement as the shard role does. */
 final class FakeShards {
@@ -32,11 +34,15 @@ final class FakeShards {
         cluster.addMetadataListener(runtime.loop(0), this::followMetadata);
     }
 
-    /** Proposes one entry if this node leads {@code shardId}, and returns its index, or 0. */
     long tryWrite(int shardId) {
+        return tryWrite(shardId, Long.BYTES);
+    }
+
+    /** Proposes one entry if this node leads {@code shardId}, and returns its index, or 0. */
+    long tryWrite(int shardId, int byteCount) {
         ReplicatedGroup group = replication.findGroup(shardId);
         return group != null && group.isLeader()
-                ? group.propose(Longs.toByteArray(catalogVersion)).index()
+                ? group.propose(Arrays.copyOf(Longs.toByteArray(catalogVersion), byteCount)).index()
                 : 0;
     }
 
@@ -59,6 +65,7 @@ final class FakeShards {
     private final class Shard implements StateMachine {
         private final int shardId;
         private boolean leading;
+        private long bulkEntryCount;
 
         Shard(int shardId) {
             this.shardId = shardId;
@@ -66,12 +73,13 @@ final class FakeShards {
 
         @Override
         public void apply(EntryView entry) {
+            bulkEntryCount = PacingPolicy.countBulkEntries(bulkEntryCount, entry.length());
             if (leading && entry.isCommand()) {
                 reporter.reportCommit(
                         shardId,
                         entry.term(),
                         entry.index(),
-                        0,
+                        bulkEntryCount,
                         Longs.fromByteArray(entry.toPayload()),
                         PrepareStatus.NONE);
             }

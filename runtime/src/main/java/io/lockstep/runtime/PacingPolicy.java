@@ -101,6 +101,11 @@ public record PacingPolicy(long minRoundIntervalNanos, long cutIntervalNanos) {
         return Math.min(entryCount * CUT_INTERVAL_NANOS_PER_ENTRY, cutIntervalNanos);
     }
 
+    /** Returns how many consecutive bulk entries end a log, after an entry of {@code entryBytes} has followed {@code previousCount}. */
+    public static long countBulkEntries(long previousCount, int entryBytes) {
+        return entryBytes >= MIN_BULK_ENTRY_BYTES ? previousCount + 1 : 0;
+    }
+
     /**
      * Returns the interval before a cut that would add only entries of {@link #MIN_BULK_ENTRY_BYTES} or more. While views lag,
      * such rows become readable hardly later, and a larger cut costs the views much less per row. See

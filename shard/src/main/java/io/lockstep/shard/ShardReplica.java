@@ -154,7 +154,7 @@ final class ShardReplica implements StateMachine {
     @Override
     public void apply(EntryView entry) {
         state.apply(entry);
-        bulkEntryCount = entry.length() >= PacingPolicy.MIN_BULK_ENTRY_BYTES ? bulkEntryCount + 1 : 0;
+        bulkEntryCount = PacingPolicy.countBulkEntries(bulkEntryCount, entry.length());
         if (state.getLastFenceIndex() == state.appliedIndex()) {
             context.leaderServices().forgetParentKeys(state.takeEndedFences());
         }
