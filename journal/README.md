@@ -61,6 +61,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [The cost of a cut](design/cheap-cuts.md)
 - [The interval between cuts](design/cut-interval.md): its rule for lag is **superseded** by [cluster pacing](design/cluster-pacing.md)
 - [Pacing that does not depend on lag or on the number of lanes](design/cluster-pacing.md)
+- [Larger cuts for bulk writes](design/bulk-cuts.md)
 - [Letting flat views catch up](design/merged-cuts.md)
 - [Deferring the fan-outs of a burst](design/fan-out-backlogs.md)
 - [Sorting and filtering by a joined column](design/joined-sort-keys.md)

@@ -17,8 +17,8 @@ from schedule import Step
 
 READY_TIMEOUT_SECONDS = 600
 GATEWAY_TIMEOUT_SECONDS = 60
-MAX_LOAD_CONNECTIONS = 96
-MAX_LOAD_PROCESSES = 8
+LOAD_CONNECTIONS_PER_SERVER = 4
+MAX_LOAD_PROCESSES = 16
 
 
 class Generator:
@@ -103,10 +103,10 @@ class Generator:
     def load_data(self, step_index: int) -> int:
         schedule = self.context.schedule
         process_count = min(len(self.context.generators), MAX_LOAD_PROCESSES)
-        connection_count = min(2 * len(self.context.servers), MAX_LOAD_CONNECTIONS)
+        connection_count = LOAD_CONNECTIONS_PER_SERVER * len(self.context.servers)
         return self.run_lockstep(
             step_index,
-            ["bench", "load", *schedule.list_size_options()]
+            ["bench", "load", *schedule.list_size_options(), *shlex.split(schedule.load_options)]
             + [
                 f"--best-seller-orders={schedule.best_seller_orders}",
                 f"--connections={math.ceil(connection_count / process_count)}",

@@ -64,6 +64,7 @@ class Schedule:
     products: int | None = None
     best_seller_orders: int = 3_000_000
     node_options: str = ""
+    load_options: str = ""
     client_options: str = ""
     connect_seconds: int = 10
     seed: int = 1

@@ -23,9 +23,9 @@ Eight machines of six cores loaded orders of 10 million products into 4 projecto
 
 | Rule | MB/s in each turn | Cuts/s |
 | --- | --- | --- |
-| By entries | 13.9; 12.4 | 133; 125 |
-| A quarter of the lag | 18.3; 15.1 | 42; 32 |
+| By entries | 13.9; 12.4; 12.4 | 133; 125; 128 |
+| A quarter of the lag | 18.3; 15.1; 16.7 | 42; 32; 42 |
 | With a backlog of 3 s | 17.0; 17.1; 17.5 | 17; 4; 3 |
 
-The gain is 22 to 32%, from only two turns each, and includes what a turn inherits from the previous one's backlog. The machines were then bound by their CPUs, at about 135 us per order, of which
+The gain is 22 to 35%, and includes what a turn inherits from the previous one's backlog. The machines were then bound by their CPUs, at about 135 us per order, of which
 RocksDB's writes, flushes and compactions took 30%. With 10 million products a cut hardly combines changes of one aggregate, so we had overrated that effect.

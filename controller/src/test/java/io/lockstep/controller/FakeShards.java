@@ -42,7 +42,8 @@ final class FakeShards {
     long tryWrite(int shardId, int byteCount) {
         ReplicatedGroup group = replication.findGroup(shardId);
         return group != null && group.isLeader()
-                ? group.propose(Arrays.copyOf(Longs.toByteArray(catalogVersion), byteCount)).index()
+                ? group.propose(Arrays.copyOf(Longs.toByteArray(catalogVersion), byteCount))
+                        .index()
                 : 0;
     }
 

@@ -313,7 +313,8 @@ final class ShardCluster {
         }
 
         @Override
-        public void reportCommit(int shardId, long term, long index, long bulkEntryCount, long catalogVersion, PrepareStatus prepares) {
+        public void reportCommit(
+                int shardId, long term, long index, long bulkEntryCount, long catalogVersion, PrepareStatus prepares) {
             if (index > indexes[shardId]) {
                 terms[shardId] = term;
                 indexes[shardId] = index;

@@ -228,7 +228,13 @@ public final class SimulatedViews {
     private StatusReporter createReporter(int nodeId) {
         return new StatusReporter() {
             @Override
-            public void reportCommit(int shardId, long term, long index, long bulkEntryCount, long catalogVersion, PrepareStatus prepares) {}
+            public void reportCommit(
+                    int shardId,
+                    long term,
+                    long index,
+                    long bulkEntryCount,
+                    long catalogVersion,
+                    PrepareStatus prepares) {}
 
             @Override
             public void addProgressSource(Supplier<List<ReplicaProgress>> source) {

@@ -69,7 +69,8 @@ final class GroupReporter {
         loop.execute(this::tick);
     }
 
-    void reportCommit(int shardId, long term, long index, long bulkEntryCount, long catalogVersion, PrepareStatus prepares) {
+    void reportCommit(
+            int shardId, long term, long index, long bulkEntryCount, long catalogVersion, PrepareStatus prepares) {
         leadershipsUnsent |= term != commits[shardId].term();
         commits[shardId] = new Commit(shardId, term, index, bulkEntryCount, catalogVersion, prepares);
         unsentShards.set(shardId);

@@ -56,7 +56,8 @@ final class NodeReporter implements StatusReporter {
     }
 
     @Override
-    public void reportCommit(int shardId, long term, long index, long bulkEntryCount, long catalogVersion, PrepareStatus prepares) {
+    public void reportCommit(
+            int shardId, long term, long index, long bulkEntryCount, long catalogVersion, PrepareStatus prepares) {
         groupReporters
                 .get(ShardLane.ofShard(shardId, groupReporters.size()).index())
                 .reportCommit(shardId, term, index, bulkEntryCount, catalogVersion, prepares);

@@ -97,7 +97,8 @@ public sealed interface FeedMessage extends Message {
      *
      * @param bulkEntryCount how many consecutive entries up to {@code index} have the size of a bulk write
      */
-    record Commit(int shardId, long term, long index, long bulkEntryCount, long catalogVersion, PrepareStatus prepares) {}
+    record Commit(
+            int shardId, long term, long index, long bulkEntryCount, long catalogVersion, PrepareStatus prepares) {}
 
     /**
      * A group that the sender leads.

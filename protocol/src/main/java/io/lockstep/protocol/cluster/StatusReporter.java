@@ -13,7 +13,8 @@ public interface StatusReporter {
      * @param bulkEntryCount how many consecutive entries up to {@code index} have the size of a bulk write
      * @param catalogVersion the latest catalog version in the shard's log that outdates no unresolved prepare entry
      */
-    void reportCommit(int shardId, long term, long index, long bulkEntryCount, long catalogVersion, PrepareStatus prepares);
+    void reportCommit(
+            int shardId, long term, long index, long bulkEntryCount, long catalogVersion, PrepareStatus prepares);
 
     /** Adds a thread-safe source that each heartbeat polls, every few milliseconds during DDL. Thread-safe. */
     void addProgressSource(Supplier<List<ReplicaProgress>> source);
