@@ -142,11 +142,11 @@ final class TransactionPart implements Consumer<ShardResult> {
         error = null;
     }
 
-    /** A fence blocks others already while its first request waits. */
+    /** While its first request waits, a part already holds its fences, and the shard key values below the awaited one. */
     boolean mayBlockOthers() {
         return shardTransaction.isOpen()
                 || (!shardTransaction.listBlockers().isEmpty()
-                        && shardKeys.stream().anyMatch(ConstraintKeys::isConstraintKey));
+                        && (shardKeys.size() > 1 || ConstraintKeys.isConstraintKey(shardKeys.getFirst())));
     }
 
     boolean needsRequest() {
