@@ -5,6 +5,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import org.postgresql.PGConnection;
 import org.postgresql.jdbc.PreferQueryMode;
 
@@ -14,13 +15,19 @@ import org.postgresql.jdbc.PreferQueryMode;
  */
 final class PerKeyBatch {
 
-    private static final int MAX_ATTEMPTS = 10;
+    /** For a new leader or schema. Deadlocks have no limit, because another transaction proceeds after each. */
+    private static final int MAX_SERIALIZATION_FAILURES = 10;
 
     /** The advisory lock by which batches wait for each other instead of deadlocking: "lockstep" in ASCII. */
     private static final long BATCH_LOCK_KEY = 0x6c6f636b73746570L;
 
-    /** The lock's holder may be waiting for a transaction of this thread, which no deadlock detector can see. */
-    private static final String BATCH_LOCK_TIMEOUT = "5s";
+    /**
+     * The lock's holder may be waiting for a transaction of this thread, which no deadlock detector can see. It may also just be slow, so
+     * the timeout doubles with each further deadlock, until the batches run one at a time.
+     */
+    private static final Duration FIRST_LOCK_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final int MAX_TIMEOUT_DOUBLINGS = 10;
 
     /** Returns a new statement with the same batch. */
     interface StatementCopier {
@@ -43,17 +50,26 @@ final class PerKeyBatch {
             return call.applyTo(original);
         }
         Statement statement = original;
-        for (int attempt = 1; ; attempt++) {
-            boolean canRepeat = isRepeatable && attempt < MAX_ATTEMPTS;
+        int deadlockCount = 0;
+        int serializationFailureCount = 0;
+        while (true) {
+            Duration timeout = FIRST_LOCK_TIMEOUT.multipliedBy(
+                    1L << Math.min(Math.max(deadlockCount - 1, 0), MAX_TIMEOUT_DOUBLINGS));
             try {
-                return AtomicBatch.execute(connection, statement, call, () -> prepareBlock(canRepeat));
+                return AtomicBatch.execute(connection, statement, call, () -> {
+                    if (!isRepeatable || topology.hasRecentBatchDeadlock()) {
+                        tryAcquireBatchLock(timeout);
+                    }
+                });
             } catch (SQLException failure) {
-                boolean isDeadlock = "40P01".equals(failure.getSQLState());
-                if (isDeadlock) {
+                if ("40P01".equals(failure.getSQLState())) {
                     topology.recordBatchDeadlock();
+                    deadlockCount++;
+                } else if (!"40001".equals(failure.getSQLState())
+                        || ++serializationFailureCount == MAX_SERIALIZATION_FAILURES) {
+                    throw failure;
                 }
-                boolean isConflict = isDeadlock || "40001".equals(failure.getSQLState());
-                if (!canRepeat || connection.isClosed() || !isConflict) {
+                if (!isRepeatable || connection.isClosed()) {
                     throw failure;
                 }
                 statement = copier.copyStatement();
@@ -79,19 +95,12 @@ final class PerKeyBatch {
         return false;
     }
 
-    private void prepareBlock(boolean canRepeat) throws SQLException {
-        if (!canRepeat || topology.hasRecentBatchDeadlock()) {
-            tryAcquireBatchLock();
-        }
-    }
-
     /** The lock only avoids deadlocks, so the batch proceeds if it is unavailable. */
-    private void tryAcquireBatchLock() throws SQLException {
+    private void tryAcquireBatchLock(Duration timeout) throws SQLException {
         try (Statement statement = connection.createStatement();
-                PreparedStatement locking =
-                        connection.prepareStatement("SET LOCAL lock_timeout = '" + BATCH_LOCK_TIMEOUT
-                                + "'; SELECT pg_advisory_xact_lock(" + BATCH_LOCK_KEY
-                                + "); SELECT set_config('lock_timeout', ?, true)");
+                PreparedStatement locking = connection.prepareStatement(
+                        "SET LOCAL lock_timeout = " + timeout.toMillis() + "; SELECT pg_advisory_xact_lock("
+                                + BATCH_LOCK_KEY + "); SELECT set_config('lock_timeout', ?, true)");
                 ResultSet lockTimeout = statement.executeQuery("SHOW lock_timeout")) {
             lockTimeout.next();
             locking.setString(1, lockTimeout.getString(1));
