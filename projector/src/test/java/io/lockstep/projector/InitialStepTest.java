@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.lockstep.projector.ProjectorFixture.MaintainedView;
-import io.lockstep.protocol.stream.StreamId;
-import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.storage.StateStore;
 import io.lockstep.storage.StateStoreFactory;
 import java.time.Duration;
@@ -25,18 +23,10 @@ class InitialStepTest {
     @Test
     void consumerReadsFromAllProducersAtOnce() {
         ProjectorFixture fixture = createFixture(64 << 20, 4, ROW_COUNT);
-        List<Integer> creditedProducers = new ArrayList<>();
-        fixture.simulation.network().setInterceptor((sender, _, message) -> {
-            if (sender.nodeId() == 1
-                    && message instanceof StreamMessage.Credit credit
-                    && credit.streamId().stage() != StreamId.VIEW_STAGE) {
-                creditedProducers.add(credit.streamId().producerPartition());
-            }
-            return message;
-        });
-        fixture.createView("SELECT id, label FROM a", false, 4, 1);
+        MaintainedView view = fixture.createView("SELECT id, label FROM a", false, 4, 1);
         fixture.assertViewsAreExact();
-        assertThat(creditedProducers.subList(0, creditedProducers.size() / 2)).contains(1, 2, 3);
+        // Each producer scans one shard in key order, so reading them one after another would step back three times.
+        assertThat(view.partitions().getFirst().descendingKeyCount()).isGreaterThan(20);
     }
 
     /** The smaller memory needs several merge passes, and the larger one no file. */
@@ -56,7 +46,7 @@ class InitialStepTest {
 
     @Test
     void stateThatFitsTheCacheIsWrittenOnce() {
-        int groupCount = ROW_COUNT / 8;
+        int groupCount = ROW_COUNT / 3;
         ProjectorFixture fixture = createFixture(8 << 20, 1, groupCount);
         fixture.storeDecorator = factory -> countRecordWrites(StateStoreFactory.class, factory);
         fixture.simulation.node(1).crash();
@@ -64,7 +54,7 @@ class InitialStepTest {
         fixture.createView("SELECT ref, count(*) FROM a GROUP BY ref", false, 4, 1);
         fixture.assertViewsAreExact();
         fixture.simulation.runFor(Duration.ofSeconds(12));
-        assertThat(writtenRecordCount).isBetween(groupCount * 9L / 10, groupCount * 3L / 2);
+        assertThat(writtenRecordCount).isBetween(groupCount * 9L / 10, (long) groupCount);
 
         fixture.discardHistory();
         for (int nodeId : ProjectorFixture.PROJECTOR_NODE_IDS) {
