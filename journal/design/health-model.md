@@ -82,6 +82,27 @@ successor was then marked for its own delay, and the controller moved twice.
 The worst case was a return with an empty disk. The two other nodes of its trio were marked for their delay, presumably from serving its copies, and fell to zero. **The clients then sent all reads of their partition to the new node** as soon as it was no longer `slow`:
 the page p99 rose to 428 ms in the seconds after that. Clients now avoid slow nodes only while those are at most half of the candidates, which we have not measured. View checkpoints are still served at full priority.
 
+## The controller's moves
+
+At the full load on 24 machines, the controller's leader changed eight times in ten minutes. The logs attribute one change to a machine that lost a quarter of its time for a minute, and seven to
+[the rule for link delays](packet-budget.md), which compared the means of one window of 15 s. A node's mean varied between 5 and 35 ms from window to window, with no lasting order among the nodes without projectors.
+A node also looked fastest just after it had been slow, because its traffic had left.
+
+We replayed that run's recorded delays through each rule, from every choice of first voters. The replay does not add the controller's own traffic to its leader, so it overstates what a move gains.
+
+| A node must be faster | Changes of the leader in ten minutes: mean; most | Mean delay on a cut's links, ms |
+| --- | --- | --- |
+| In the last window, as before | 10; 12 | 11.1 |
+| In the mean of four windows | 3.5; 5 | 12.8 |
+| In the mean of eight | 1.5; 3 | 13.0 |
+| In each of two | 5.0; 8 | 13.1 |
+| In each of three | 1.6; 4 | 13.0 |
+| **In each of four** | 0.8; 2 | 13.2 |
+| No moves | 0; 0 | 13.7 |
+
+A window in which a node had less than its full share now disqualifies it. We also tried to keep the leader on a machine until its share is below half. A machine at half speed then
+kept the controller for over 2 s in `SkewTest`, so that threshold stays.
+
 ## A slow disk
 
 With fsyncs of 100 ms, a leader handed over after 6.8 s, because its mean came from fixed windows of 5 s. `SyncTimeMonitor` now keeps a moving mean, and needs it above 50 ms for 3 s.

@@ -23,7 +23,7 @@ The first is a product: 48 shard lanes, 10 projector nodes, 1.3 workers on each,
 | **One link per projector node.** A lane's entries for all workers share a frame, which the first worker's loop distributes (`SharedLinkMessage`) | Switched off in turns of 10 s at the full load, four turns each: 31,000 frames/s of entries against 65,000, and 1.20 million packets/s against 1.30. Write p50 16 to 20 ms against 19 to 24; token read p50 37 to 50 against 38 to 60 |
 | **One shard lane per eight loops** in a cluster of over six nodes | A data directory fixes it, so it could not alternate. Raft frames fell from 31,000 to 22,000 a second although rounds became more frequent. The lane's loop serves no clients, and is 23 to 44% busy at the full load |
 | **Rounds of a quarter of the commit time**, from 3 to 12 ms | See below. It does nothing while commits take under 12 ms, as in the trial, where switching it off changed nothing. In the last run rounds took 5 to 11 ms, and we did not compare |
-| **The controller follows the link delay** (`ControllerPlanner`) | Not alternated. At the full load a cut committed in 9 and 25 ms on two clusters, against 9 and 46 for the median shard. Before, it took 53 to 55 against 30 to 38. The price is [a change of leader every minute or two](time-table.md#what-stands-in-the-way) |
+| **The controller follows the link delay** (`ControllerPlanner`) | Not alternated. At the full load a cut committed in 9 and 25 ms on two clusters, against 9 and 46 for the median shard. Before, it took 53 to 55 against 30 to 38. Its first rule [changed the leader every minute or two](health-model.md#the-controllers-moves) |
 
 Fixed intervals alternated in turns of 10 s at half the load, when commits took 10 to 25 ms. Each cell is the range of six turns, in which the hosts stole 21 to 45 cores:
 

@@ -1,6 +1,7 @@
 package io.lockstep.controller;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.cluster.ClusterNode;
@@ -17,7 +18,9 @@ class ControllerPlacementTest {
     @BeforeEach
     void measureUndelayedLinks() {
         cluster.simulation.network().setInterceptor((sender, destination, message) -> {
-            if (sender.nodeId() == destination.nodeId()) {
+            // A queue empties now and then. A delay that never does would count as distance within a minute.
+            boolean areQueuesEmpty = NANOSECONDS.toMillis(cluster.simulation.nowNanos()) % 3000 < 250;
+            if (sender.nodeId() == destination.nodeId() || areQueuesEmpty) {
                 return message;
             }
             cluster.simulation.schedule(
@@ -32,13 +35,14 @@ class ControllerPlacementTest {
     @Test
     void controllerMovesToTheFastestLinksAndStaysThere() {
         delayMillisByNodeId = nodeId -> nodeId < 3 ? 4 : 1;
-        runWithWrites(Duration.ofSeconds(50));
+        // Each of two leaders observes the links for a minute.
+        runWithWrites(Duration.ofSeconds(130));
 
         GroupPlacement controller = cluster.getMetadata().controller();
         assertThat(cluster.getMetadata().nodes().values()).noneMatch(ClusterNode::isSlow);
         assertThat(controller.voters()).hasSize(3).allMatch(nodeId -> nodeId >= 3);
 
-        runWithWrites(Duration.ofSeconds(35));
+        runWithWrites(Duration.ofSeconds(80));
         assertThat(cluster.getMetadata().controller()).isEqualTo(controller);
     }
 
@@ -47,7 +51,20 @@ class ControllerPlacementTest {
         GroupPlacement controller = cluster.getMetadata().controller();
         delayMillisByNodeId = nodeId -> nodeId < 3 ? 6 : 5;
 
-        runWithWrites(Duration.ofSeconds(35));
+        runWithWrites(Duration.ofSeconds(80));
+
+        assertThat(cluster.getMetadata().controller()).isEqualTo(controller);
+    }
+
+    @Test
+    void linksThatAreSlowInTurnsMoveNothing() {
+        GroupPlacement controller = cluster.getMetadata().controller();
+
+        for (int turn = 0; turn < 6; turn++) {
+            int delayedRemainder = turn % 3;
+            delayMillisByNodeId = nodeId -> (nodeId + nodeId / 3) % 3 == delayedRemainder ? 4 : 1;
+            runWithWrites(Duration.ofSeconds(25));
+        }
 
         assertThat(cluster.getMetadata().controller()).isEqualTo(controller);
     }

@@ -1,5 +1,6 @@
 package io.lockstep.controller.leader;
 
+import io.lockstep.controller.placement.LinkDelays;
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.controller.leader.state.MetadataEditor;
 import io.lockstep.controller.leader.state.NodeTracker;
@@ -30,17 +31,17 @@ final class GroupTracker {
     private final NodeTracker nodes;
     private final UncommittedState uncommitted;
     private final RebalancingGate rebalancing;
-    private final LinkDelayAverages linkDelays;
+    private final LinkDelayHistory linkDelays;
     private @Nullable PlanInputs plannedInputs;
 
-    private record PlanInputs(ClusterMetadata metadata, boolean mayRebalance, Map<Integer, Long> linkDelays) {}
+    private record PlanInputs(ClusterMetadata metadata, boolean mayRebalance, LinkDelays linkDelays) {}
 
     GroupTracker(UncommittedState uncommitted, NodeTracker nodes, RebalancingGate rebalancing) {
         this.uncommitted = uncommitted;
         this.metadata = uncommitted.metadata();
         this.rebalancing = rebalancing;
         this.nodes = nodes;
-        this.linkDelays = new LinkDelayAverages(nodes);
+        this.linkDelays = new LinkDelayHistory(nodes);
     }
 
     void recordLeadership(int nodeId, FeedMessage.Leadership leadership) {
@@ -62,7 +63,7 @@ final class GroupTracker {
 
     void updatePlacement() {
         ClusterMetadata current = metadata.current();
-        PlanInputs inputs = new PlanInputs(current, rebalancing.isOpen(), linkDelays.getMeanNanosByNodeId());
+        PlanInputs inputs = new PlanInputs(current, rebalancing.isOpen(), linkDelays.getDelays());
         if (inputs.equals(plannedInputs)) {
             return;
         }
@@ -70,6 +71,10 @@ final class GroupTracker {
         GroupPlacement controller = ControllerPlanner.planGroup(current, inputs.linkDelays());
         if (!controller.targetVoters().equals(current.controller().targetVoters())) {
             LOG.info("Moving the controller to the nodes {}", controller.targetVoters());
+        }
+        if (controller.preferredLeaderId() != current.controller().preferredLeaderId()
+                && controller.preferredLeaderId() != GroupPlacement.NO_LEADER) {
+            LOG.info("Handing the controller over to node {}", controller.preferredLeaderId());
         }
         metadata.putGroup(controller);
         for (GroupPlacement shard :

@@ -18,26 +18,24 @@ import java.util.stream.Stream;
  * twice, and a voter has little state, so they move to the nodes whose links are fastest. See journal/design/packet-budget.md.
  */
 public final class ControllerPlanner {
-    private static final long MIN_GAIN_NANOS = MILLISECONDS.toNanos(4);
-
     /** Above the delay that the controller's own messages add to a node, so that a move does not cause the next one. */
     private static final double MIN_GAIN_FACTOR = 1.6;
 
     private final ClusterMetadata metadata;
-    private final Map<Integer, Long> delayNanosByNodeId;
+    private final LinkDelays delays;
     private final SetMultimap<Integer, Role> hostedRoles;
     private final int leaderId;
 
-    private ControllerPlanner(ClusterMetadata metadata, Map<Integer, Long> delayNanosByNodeId) {
+    private ControllerPlanner(ClusterMetadata metadata, LinkDelays delays) {
         this.metadata = metadata;
-        this.delayNanosByNodeId = delayNanosByNodeId;
+        this.delays = delays;
         this.hostedRoles = metadata.listHostedRoles();
         this.leaderId = metadata.controller().leaderId();
     }
 
-    /** Returns the next placement. {@code delayNanosByNodeId} has the link delays that are known. */
-    public static GroupPlacement planGroup(ClusterMetadata metadata, Map<Integer, Long> delayNanosByNodeId) {
-        ControllerPlanner planner = new ControllerPlanner(metadata, delayNanosByNodeId);
+    /** Returns the next placement. */
+    public static GroupPlacement planGroup(ClusterMetadata metadata, LinkDelays delays) {
+        ControllerPlanner planner = new ControllerPlanner(metadata, delays);
         GroupPlacement group = planner.planVoters();
         return group.withPreferredLeader(planner.chooseLeader(group.targetVoters()));
     }
@@ -58,8 +56,8 @@ public final class ControllerPlanner {
     }
 
     private List<Integer> replaceDelayedFollower(ReplicaPlacer placer, List<Integer> voters) {
-        List<Integer> fastestIds = sortByDelay(delayNanosByNodeId.keySet().stream()
-                .filter(nodeId -> hasFullCapacity(nodeId) && !hasProjectors(nodeId)));
+        List<Integer> fastestIds = sortByDelay(metadata.nodes().keySet().stream()
+                .filter(nodeId -> placer.mayHost(nodeId) && hasFullCapacity(nodeId) && !hasProjectors(nodeId)));
         for (int followerId : sortByDelay(voters.stream().filter(nodeId -> nodeId != leaderId))
                 .reversed()) {
             List<Integer> fasterIds = fastestIds.stream()
@@ -73,7 +71,7 @@ public final class ControllerPlanner {
         return voters;
     }
 
-    /** Every cut waits for a change of the leader, so it leaves only a slow node, or for a much faster one. */
+    /** Every cut waits for a change of the leader, so it leaves only a slow node, or for a lastingly faster one. */
     private int chooseLeader(List<Integer> voters) {
         ClusterNode leader = metadata.nodes().get(leaderId);
         if (leader != null && leader.isSlow()) {
@@ -99,19 +97,12 @@ public final class ControllerPlanner {
         return node != null && node.isUp() && node.capacityPercent() == 100;
     }
 
+    /** No voter moves to a node with projectors, so leaving one cannot cause the next move. */
     private boolean isMuchFaster(int nodeId, int otherId) {
-        Long delayNanos = delayNanosByNodeId.get(nodeId);
-        Long otherNanos = delayNanosByNodeId.get(otherId);
-        return delayNanos != null
-                && otherNanos != null
-                && otherNanos >= delayNanos + MIN_GAIN_NANOS
-                && otherNanos >= MIN_GAIN_FACTOR * delayNanos;
+        return delays.isAlwaysFaster(nodeId, otherId, hasProjectors(otherId) && !hasProjectors(nodeId) ? 1 : MIN_GAIN_FACTOR);
     }
 
-    /** Omits the nodes whose delay is unknown. */
     private List<Integer> sortByDelay(Stream<Integer> nodeIds) {
-        return nodeIds.filter(delayNanosByNodeId::containsKey)
-                .sorted(Comparator.comparing(nodeId -> requireNonNull(delayNanosByNodeId.get(nodeId))))
-                .toList();
+        return nodeIds.sorted(Comparator.comparingLong(delays::sumDelayNanos)).toList();
     }
 }

@@ -1,5 +1,12 @@
 package io.lockstep.controller.leader;
 
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.Queue;
+import java.util.List;
+import io.lockstep.controller.placement.LinkDelays;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.EvictingQueue;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ImmutableMap;
@@ -12,17 +19,22 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Averages how long each node's messages queue, over windows that are long enough to justify a move of the controller. */
-final class LinkDelayAverages {
+/**
+ * Averages how long each node's messages queue. On busy machines a node's mean varies by a factor of three between windows, so
+ * only a difference in several justifies a move of the controller. A new leader starts without any, which spaces the moves.
+ */
+final class LinkDelayHistory {
     private static final long WINDOW_NANOS = SECONDS.toNanos(15);
+    private static final int WINDOW_COUNT = 4;
 
     private final Map<Integer, LongSummaryStatistics> samplesByNodeId = new TreeMap<>();
+    private final Set<Integer> relievedNodeIds = new TreeSet<>();
+    private final Queue<LinkDelays.Window> windows = EvictingQueue.create(WINDOW_COUNT);
     private final NodeTracker nodes;
-    private Map<Integer, Long> meanNanosByNodeId = Map.of();
     private long windowNanos;
     private int sampleCount;
 
-    LinkDelayAverages(NodeTracker nodes) {
+    LinkDelayHistory(NodeTracker nodes) {
         this.nodes = nodes;
     }
 
@@ -34,21 +46,25 @@ final class LinkDelayAverages {
                         .computeIfAbsent(node.nodeId(), _ -> new LongSummaryStatistics())
                         .accept(status.speed().linkDelayNanos());
             }
+            if (node.capacityPercent() < 100) {
+                relievedNodeIds.add(node.nodeId());
+            }
         }
         sampleCount++;
         windowNanos += elapsedNanos;
         if (windowNanos >= WINDOW_NANOS) {
             samplesByNodeId.values().removeIf(samples -> 2 * samples.getCount() < sampleCount);
-            meanNanosByNodeId = ImmutableMap.copyOf(
-                    Maps.transformValues(samplesByNodeId, samples -> Math.round(samples.getAverage())));
+            windows.add(new LinkDelays.Window(
+                    ImmutableMap.copyOf(Maps.transformValues(samplesByNodeId, samples -> Math.round(samples.getAverage()))),
+                    ImmutableSet.copyOf(relievedNodeIds)));
+            relievedNodeIds.clear();
             samplesByNodeId.clear();
             windowNanos = 0;
             sampleCount = 0;
         }
     }
 
-    /** Returns the means of the last complete window, for the nodes that were up in most of it. */
-    Map<Integer, Long> getMeanNanosByNodeId() {
-        return meanNanosByNodeId;
+    LinkDelays getDelays() {
+        return windows.size() < WINDOW_COUNT ? LinkDelays.UNKNOWN : new LinkDelays(List.copyOf(windows));
     }
 }

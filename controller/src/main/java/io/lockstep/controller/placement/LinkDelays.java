@@ -1,0 +1,40 @@
+package io.lockstep.controller.placement;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** How long the nodes' messages queued in consecutive windows. Without windows, no node is faster than another. */
+public record LinkDelays(List<Window> windows) {
+    public static final LinkDelays UNKNOWN = new LinkDelays(List.of());
+
+    private static final long MIN_GAIN_NANOS = MILLISECONDS.toNanos(4);
+
+    /**
+     * @param meanNanosByNodeId has the nodes that were up in most of the window
+     * @param relievedNodeIds the nodes that had less than their full capacity, and so less traffic, at some time in the window
+     */
+    public record Window(Map<Integer, Long> meanNanosByNodeId, Set<Integer> relievedNodeIds) {}
+
+    /** Returns whether {@code otherId} had at least {@code minFactor} times the delay of {@code nodeId} in every window. */
+    boolean isAlwaysFaster(int nodeId, int otherId, double minFactor) {
+        return !windows.isEmpty()
+                && windows.stream().allMatch(window -> {
+                    Long delayNanos = window.meanNanosByNodeId().get(nodeId);
+                    Long otherNanos = window.meanNanosByNodeId().get(otherId);
+                    return delayNanos != null
+                            && otherNanos != null
+                            && !window.relievedNodeIds().contains(nodeId)
+                            && otherNanos >= delayNanos + MIN_GAIN_NANOS
+                            && otherNanos >= minFactor * delayNanos;
+                });
+    }
+
+    long sumDelayNanos(int nodeId) {
+        return windows.stream()
+                .mapToLong(window -> window.meanNanosByNodeId().getOrDefault(nodeId, 0L))
+                .sum();
+    }
+}
