@@ -1,5 +1,6 @@
 package io.lockstep.controller;
 
+import com.google.common.collect.ImmutableSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -152,6 +153,21 @@ class SkewTest {
         runAtHalfSpeed(cluster, Duration.ofSeconds(2), nodeId -> nodeId == stalledId);
 
         assertThat(cluster.getLeaderId()).isNotEqualTo(stalledId);
+    }
+
+    @Test
+    void projectorsSpreadOverTheReplicaSetsAndTheirNodesLeadFewerShards() {
+        ControllerCluster cluster = new ControllerCluster(
+                14, 24, new ClusterSettings(64, 3, 8, 3, 8, 2, 300), _ -> ControllerCluster.ALL_ROLES);
+        cluster.createView("v", Plans.scanTable(cluster.createTable("t")));
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        Set<Integer> projectorIds = ImmutableSet.copyOf(Iterables.concat(
+                Iterables.getOnlyElement(cluster.listDataflows(Dataflow.State.ACTIVE)).projectorNodeIds()));
+        assertThat(cluster.getMetadata().shards())
+                .allSatisfy(shard -> assertThat(shard.voters()).filteredOn(projectorIds::contains).hasSize(2));
+        assertThat(cluster.members.keySet())
+                .allSatisfy(nodeId -> assertThat(cluster.countLedShards(nodeId)).isEqualTo(projectorIds.contains(nodeId) ? 2 : 4));
     }
 
     @Test

@@ -1,5 +1,8 @@
 package io.lockstep.controller.placement;
 
+import java.util.Set;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
@@ -49,7 +52,13 @@ public final class GroupPlanner {
                     shard -> placer.moveToward(shard.targetVoters(), layout.get(shard.groupId())));
         }
 
-        return LeaderPlanner.spreadLeaders(metadata.nodes().values(), shards);
+        return LeaderPlanner.spreadLeaders(metadata.nodes().values(), listBusyProjectorNodes(metadata), shards);
+    }
+
+    private static Set<Integer> listBusyProjectorNodes(ClusterMetadata metadata) {
+        return PartitionCounts.hasBusyProjectors(metadata)
+                ? ImmutableSet.copyOf(Multimaps.filterValues(metadata.listHostedRoles(), Role.PROJECTOR::equals).keySet())
+                : Set.of();
     }
 
     private static void startMoves(

@@ -17,17 +17,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Chooses preferred leaders so that nodes lead shards in proportion to their capacity. */
+/** Chooses preferred leaders so that nodes lead shards in proportion to the capacity that their projectors leave. */
 final class LeaderPlanner {
     /** A node that took more than this multiple of the mean from a slow one would become slow itself. */
     private static final double MAX_SHARE = 1.5;
 
+    /** At the full load, such nodes took twice as long to commit; see journal/design/placement.md. */
+    private static final double PROJECTOR_NODE_SHARE = 0.5;
+
     private final Map<Integer, ClusterNode> nodes;
+    private final Set<Integer> projectorNodeIds;
     private final List<GroupPlacement> shards;
     private final Multiset<Integer> leaderCounts;
     private final int maxLeaderCount;
 
-    private LeaderPlanner(Collection<ClusterNode> nodes, List<GroupPlacement> shards) {
+    private LeaderPlanner(Collection<ClusterNode> nodes, Set<Integer> projectorNodeIds, List<GroupPlacement> shards) {
+        this.projectorNodeIds = projectorNodeIds;
         this.nodes = Maps.uniqueIndex(nodes, ClusterNode::nodeId);
         this.shards = new ArrayList<>(shards);
         leaderCounts = HashMultiset.create(Lists.transform(shards, GroupPlacement::preferredLeaderId));
@@ -42,7 +47,7 @@ final class LeaderPlanner {
 
     /** Returns the most even assignment. It may change many leaders, which costs nothing in a new cluster. */
     static List<GroupPlacement> assignLeaders(Collection<ClusterNode> nodes, List<GroupPlacement> shards) {
-        LeaderPlanner planner = new LeaderPlanner(nodes, spreadLeaders(nodes, shards));
+        LeaderPlanner planner = new LeaderPlanner(nodes, Set.of(), spreadLeaders(nodes, Set.of(), shards));
         boolean hasImproved = true;
         while (hasImproved) {
             hasImproved = false;
@@ -55,8 +60,8 @@ final class LeaderPlanner {
     }
 
     /** Changes the leader of a shard only if that alone is an improvement. */
-    static List<GroupPlacement> spreadLeaders(Collection<ClusterNode> nodes, List<GroupPlacement> shards) {
-        LeaderPlanner planner = new LeaderPlanner(nodes, shards);
+    static List<GroupPlacement> spreadLeaders(Collection<ClusterNode> nodes, Set<Integer> projectorNodeIds, List<GroupPlacement> shards) {
+        LeaderPlanner planner = new LeaderPlanner(nodes, projectorNodeIds, shards);
         shards.forEach(shard -> planner.setLeader(shard, planner.chooseLeader(shard)));
         return planner.shards;
     }
@@ -110,7 +115,8 @@ final class LeaderPlanner {
         if (capacityPercent == 0 && maxLeaderCount > 1) {
             return (shards.size() + 1.0) * leaderCount;
         }
-        return leaderCount > maxLeaderCount ? leaderCount : (double) leaderCount / Math.max(1, capacityPercent);
+        double share = projectorNodeIds.contains(nodeId) ? PROJECTOR_NODE_SHARE : 1;
+        return leaderCount > maxLeaderCount ? leaderCount : leaderCount / Math.max(1, share * capacityPercent);
     }
 
     private boolean isDown(int nodeId) {

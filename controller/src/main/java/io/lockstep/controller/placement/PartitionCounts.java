@@ -48,6 +48,12 @@ public final class PartitionCounts {
                         applyHysteresis(settings.chosenProjectorPartitions(), projectorCount, projectorHostCount));
     }
 
+    /** Returns whether the cluster is so large that the projectors, at its full load, delay the other roles of their nodes. */
+    static boolean hasBusyProjectors(ClusterMetadata metadata) {
+        return listServers(metadata).size() >= MIN_PARTITIONED_SERVER_COUNT
+                && metadata.settings().chosenProjectorPartitions() > 1;
+    }
+
     /** A change rebuilds every index. It pays once the count doubles, or the partitions no longer have two nodes each. */
     private static int applyHysteresis(int currentCount, int idealCount, int hostCount) {
         return idealCount >= 2 * currentCount || hostCount < 2 * currentCount ? idealCount : currentCount;

@@ -1,5 +1,8 @@
 package io.lockstep.controller.placement;
 
+import java.util.function.ToIntFunction;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ImmutableSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -157,8 +160,15 @@ public final class PartitionPlanner {
     }
 
     private static ReplicaPlacer createPlacer(ClusterMetadata metadata, Role role, List<List<Integer>> layout) {
-        return new ReplicaPlacer(
-                metadata.nodes().values(), role, layout, nodeId -> estimateOtherLoad(metadata, nodeId, layout.size()));
+        ToIntFunction<Integer> otherLoad = nodeId -> estimateOtherLoad(metadata, nodeId, layout.size());
+        if (role == Role.PROJECTOR && PartitionCounts.hasBusyProjectors(metadata)) {
+            otherLoad = ProjectorRanking.rankNodes(
+                    metadata,
+                    ImmutableSet.copyOf(Iterables.concat(layout)),
+                    layout.size() * metadata.settings().projectorReplicas(),
+                    otherLoad);
+        }
+        return new ReplicaPlacer(metadata.nodes().values(), role, layout, otherLoad);
     }
 
     private static int estimateOtherLoad(ClusterMetadata metadata, int nodeId, int partitionCount) {
