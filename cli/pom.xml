@@ -97,6 +97,25 @@
               <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
             </configuration>
           </execution>
+          <execution>
+            <!-- This library has one name for all architectures, so the launcher chooses a directory. -->
+            <id>unpack-lz4-library</id>
+            <phase>package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>lz4-java</includeArtifactIds>
+              <includes>**/linux/amd64/*.so,**/linux/aarch64/*.so</includes>
+              <fileMappers>
+                <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.RegExpFileMapper">
+                  <pattern>.*/linux/</pattern>
+                  <replacement>lz4-</replacement>
+                </fileMapper>
+              </fileMappers>
+              <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>

@@ -61,12 +61,13 @@ class ProcessLimitsIT {
         }
     }
 
-    /** The data directory and the temporary directory may be mounted noexec. */
+    /** The data directory and the temporary directory may be mounted noexec, and a killed node would leave its copies. */
     @Test
     void loadsNativeLibrariesFromItsInstallation() throws Exception {
         assertThat(Files.readAllLines(Path.of("/proc/" + node.process().pid() + "/maps")))
-                .filteredOn(line -> line.contains("librocksdbjni") || line.contains("libnetty"))
+                .filteredOn(line -> line.contains("librocksdbjni") || line.contains("libnetty") || line.contains("liblz4-java"))
                 .anyMatch(line -> line.contains("epoll"))
+                .anyMatch(line -> line.contains("liblz4-java"))
                 .allMatch(line -> line.contains("/lib/native/"));
     }
 }
