@@ -50,6 +50,26 @@ These are counts from the planners; we did not time a cluster of 25 nodes. Align
 We rejected shares by the capacity of a cell's smallest zone: replicas would be more even, but leaderships, which cost more, less so. A cluster that an earlier
 release placed keeps its sets until its nodes next change, because an upgrade is no cause to move data.
 
+## Projectors beside shards
+
+At the full load on 24 machines, shards committed in 46 to 70 ms on the nodes with busy projectors, and in 19 to 31 on the others. Fewer leaderships for those nodes would have changed nothing by themselves:
+projectors took consecutive node ids, as cells do, so they filled five whole cells. `ProjectorRanking` now spreads them, which leaves one node without projectors in each cell, and that node leads half of the cell's shards.
+It also rotates the zones, or all such nodes would be in one.
+
+The controller's first voters share a cell, so two of them now get projectors. Under load they [leave for nodes with shorter link delays](health-model.md#the-controllers-moves).
+We did not let the leaderships follow the projectors' measured load, which would move them whenever the load changes.
+
+Twelve local nodes of two cores, with four projector pairs, served 244,000 reads and 18,000 writes per second for 15 s, after 38 s of warm-up. Three runs each alternated on a 32-core virtual machine.
+
+| In ms | Before | Both changes |
+| --- | --- | --- |
+| Write p99 | 15.0; 14.5; 12.4 | 13.6; 9.7; 9.2 |
+| Mean `commit` on the slowest node | 0.86; 1.0; 0.78 | 0.75; 0.71; 0.71 |
+| Mean `report` on the median node | 4.0; 4.1; 4.0 | 4.2; 4.3; 4.2 |
+| Order history p99 | 7.9; 4.6; 4.5 | 7.9; 4.2; 3.8 |
+
+One machine has no saturated links, which were most of the difference on 24. An existing layout stays as it is, since this is no cause to move data.
+
 ## Restoring one view partition
 
 | Option | Verdict |

@@ -1,10 +1,10 @@
 package io.lockstep.controller;
 
-import com.google.common.collect.ImmutableSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -162,12 +162,16 @@ class SkewTest {
         cluster.createView("v", Plans.scanTable(cluster.createTable("t")));
         cluster.simulation.runFor(Duration.ofSeconds(5));
 
-        Set<Integer> projectorIds = ImmutableSet.copyOf(Iterables.concat(
-                Iterables.getOnlyElement(cluster.listDataflows(Dataflow.State.ACTIVE)).projectorNodeIds()));
+        Set<Integer> projectorIds = ImmutableSet.copyOf(
+                Iterables.concat(Iterables.getOnlyElement(cluster.listDataflows(Dataflow.State.ACTIVE))
+                        .projectorNodeIds()));
         assertThat(cluster.getMetadata().shards())
-                .allSatisfy(shard -> assertThat(shard.voters()).filteredOn(projectorIds::contains).hasSize(2));
+                .allSatisfy(shard -> assertThat(shard.voters())
+                        .filteredOn(projectorIds::contains)
+                        .hasSize(2));
         assertThat(cluster.members.keySet())
-                .allSatisfy(nodeId -> assertThat(cluster.countLedShards(nodeId)).isEqualTo(projectorIds.contains(nodeId) ? 2 : 4));
+                .allSatisfy(nodeId ->
+                        assertThat(cluster.countLedShards(nodeId)).isEqualTo(projectorIds.contains(nodeId) ? 2 : 4));
     }
 
     @Test

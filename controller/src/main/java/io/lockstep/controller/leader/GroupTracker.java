@@ -1,6 +1,5 @@
 package io.lockstep.controller.leader;
 
-import io.lockstep.controller.placement.LinkDelays;
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.controller.leader.state.MetadataEditor;
 import io.lockstep.controller.leader.state.NodeTracker;
@@ -8,6 +7,7 @@ import io.lockstep.controller.leader.state.RebalancingGate;
 import io.lockstep.controller.leader.state.UncommittedState;
 import io.lockstep.controller.placement.ControllerPlanner;
 import io.lockstep.controller.placement.GroupPlanner;
+import io.lockstep.controller.placement.LinkDelays;
 import io.lockstep.controller.placement.ShardLayoutPlanner;
 import io.lockstep.controller.state.ControllerRecord;
 import io.lockstep.protocol.cluster.ClusterMetadata;

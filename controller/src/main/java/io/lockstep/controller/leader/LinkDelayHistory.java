@@ -1,23 +1,23 @@
 package io.lockstep.controller.leader;
 
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Queue;
-import java.util.List;
-import io.lockstep.controller.placement.LinkDelays;
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.EvictingQueue;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import io.lockstep.controller.feed.NodeStatus;
 import io.lockstep.controller.leader.state.NodeTracker;
+import io.lockstep.controller.placement.LinkDelays;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Averages how long each node's messages queue. On busy machines a node's mean varies by a factor of three between windows, so
@@ -55,7 +55,8 @@ final class LinkDelayHistory {
         if (windowNanos >= WINDOW_NANOS) {
             samplesByNodeId.values().removeIf(samples -> 2 * samples.getCount() < sampleCount);
             windows.add(new LinkDelays.Window(
-                    ImmutableMap.copyOf(Maps.transformValues(samplesByNodeId, samples -> Math.round(samples.getAverage()))),
+                    ImmutableMap.copyOf(
+                            Maps.transformValues(samplesByNodeId, samples -> Math.round(samples.getAverage()))),
                     ImmutableSet.copyOf(relievedNodeIds)));
             relievedNodeIds.clear();
             samplesByNodeId.clear();

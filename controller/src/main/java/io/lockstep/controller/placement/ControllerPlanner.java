@@ -1,7 +1,6 @@
 package io.lockstep.controller.placement;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.SetMultimap;
 import io.lockstep.protocol.cluster.ClusterMetadata;
@@ -10,7 +9,6 @@ import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.Role;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -99,7 +97,8 @@ public final class ControllerPlanner {
 
     /** No voter moves to a node with projectors, so leaving one cannot cause the next move. */
     private boolean isMuchFaster(int nodeId, int otherId) {
-        return delays.isAlwaysFaster(nodeId, otherId, hasProjectors(otherId) && !hasProjectors(nodeId) ? 1 : MIN_GAIN_FACTOR);
+        return delays.isAlwaysFaster(
+                nodeId, otherId, hasProjectors(otherId) && !hasProjectors(nodeId) ? 1 : MIN_GAIN_FACTOR);
     }
 
     private List<Integer> sortByDelay(Stream<Integer> nodeIds) {

@@ -1,9 +1,8 @@
 package io.lockstep.controller.placement;
 
-import java.util.Set;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterSettings;
@@ -12,6 +11,7 @@ import io.lockstep.protocol.cluster.Role;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Chooses the voters and the preferred leaders of the shards. */
@@ -57,7 +57,8 @@ public final class GroupPlanner {
 
     private static Set<Integer> listBusyProjectorNodes(ClusterMetadata metadata) {
         return PartitionCounts.hasBusyProjectors(metadata)
-                ? ImmutableSet.copyOf(Multimaps.filterValues(metadata.listHostedRoles(), Role.PROJECTOR::equals).keySet())
+                ? ImmutableSet.copyOf(Multimaps.filterValues(metadata.listHostedRoles(), Role.PROJECTOR::equals)
+                        .keySet())
                 : Set.of();
     }
 

@@ -60,7 +60,8 @@ final class LeaderPlanner {
     }
 
     /** Changes the leader of a shard only if that alone is an improvement. */
-    static List<GroupPlacement> spreadLeaders(Collection<ClusterNode> nodes, Set<Integer> projectorNodeIds, List<GroupPlacement> shards) {
+    static List<GroupPlacement> spreadLeaders(
+            Collection<ClusterNode> nodes, Set<Integer> projectorNodeIds, List<GroupPlacement> shards) {
         LeaderPlanner planner = new LeaderPlanner(nodes, projectorNodeIds, shards);
         shards.forEach(shard -> planner.setLeader(shard, planner.chooseLeader(shard)));
         return planner.shards;

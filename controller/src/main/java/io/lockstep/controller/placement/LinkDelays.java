@@ -13,6 +13,8 @@ public record LinkDelays(List<Window> windows) {
     private static final long MIN_GAIN_NANOS = MILLISECONDS.toNanos(4);
 
     /**
+     * The delays in one period.
+     *
      * @param meanNanosByNodeId has the nodes that were up in most of the window
      * @param relievedNodeIds the nodes that had less than their full capacity, and so less traffic, at some time in the window
      */

@@ -65,7 +65,8 @@ class ProcessLimitsIT {
     @Test
     void loadsNativeLibrariesFromItsInstallation() throws Exception {
         assertThat(Files.readAllLines(Path.of("/proc/" + node.process().pid() + "/maps")))
-                .filteredOn(line -> line.contains("librocksdbjni") || line.contains("libnetty") || line.contains("liblz4-java"))
+                .filteredOn(line ->
+                        line.contains("librocksdbjni") || line.contains("libnetty") || line.contains("liblz4-java"))
                 .anyMatch(line -> line.contains("epoll"))
                 .anyMatch(line -> line.contains("liblz4-java"))
                 .allMatch(line -> line.contains("/lib/native/"));
