@@ -31,8 +31,8 @@ final class Applier {
     private final List<Instant> commitTimes = new ArrayList<>();
     private final Set<Long> changedOids = new TreeSet<>();
 
-    /** The columns that the stream has announced since the last change of each table. */
-    private final Map<Long, List<PgOutput.Column>> uncheckedColumnsByOid = new HashMap<>();
+    /** The definitions that the stream has announced since the last change of each table. */
+    private final Map<Long, PgOutput.Relation> uncheckedRelationsByOid = new HashMap<>();
 
     private long committedLsn;
     private long batchLsn;
@@ -61,31 +61,46 @@ final class Applier {
     /** Applies the transactions before {@code limitLsn} that have arrived, after waiting briefly for the first. */
     void applyBatch(long limitLsn) throws SQLException, InterruptedException {
         try {
-            int messageCount = 0;
-            PgOutput.Message message = stream.peekMessage(POLL_TIMEOUT);
-            while (message != null
-                    && batchLsn < limitLsn
-                    && messageCount < MAX_BATCH_MESSAGE_COUNT
-                    && !writer.hasSentChanges()) {
-                if (message instanceof PgOutput.Progress(long lsn)) {
-                    stream.removeMessage();
-                    batchLsn = Math.max(batchLsn, lsn);
-                } else if (message instanceof PgOutput.Begin(long lsn)
-                        && (lsn >= limitLsn || (messageCount > 0 && !stream.hasWholeTransaction()))) {
-                    batchLsn = Math.max(batchLsn, lsn);
-                    break;
-                } else {
-                    messageCount += applyTransaction();
-                }
-                message = stream.peekMessage(Duration.ZERO);
-            }
+            addTransactions(limitLsn);
             if (batchLsn > committedLsn) {
+                schema.checkPartitions();
                 commitBatch();
             }
         } catch (SQLException e) {
-            throw e instanceof CannotFollowException || RetryingConnection.isTransient(e) ? e : explainFailure(e);
+            throw e instanceof CannotFollowException || e instanceof StaleTableException || RetryingConnection.isTransient(e)
+                    ? e
+                    : explainFailure(e);
         }
         lagReport.printIfDue(committedLsn);
+    }
+
+    /** Like {@link #applyUntil}, but as one batch, which the caller commits. */
+    void extendBatchUntil(long lsn) throws SQLException, InterruptedException {
+        while (batchLsn < lsn) {
+            addTransactions(lsn);
+        }
+        schema.checkPartitions();
+    }
+
+    private void addTransactions(long limitLsn) throws SQLException, InterruptedException {
+        int messageCount = 0;
+        PgOutput.Message message = stream.peekMessage(POLL_TIMEOUT);
+        while (message != null
+                && batchLsn < limitLsn
+                && messageCount < MAX_BATCH_MESSAGE_COUNT
+                && !(messageCount > 0 && writer.hasSentChanges())) {
+            if (message instanceof PgOutput.Progress(long lsn)) {
+                stream.removeMessage();
+                batchLsn = Math.max(batchLsn, lsn);
+            } else if (message instanceof PgOutput.Begin(long lsn)
+                    && (lsn >= limitLsn || (messageCount > 0 && !stream.hasWholeTransaction()))) {
+                batchLsn = Math.max(batchLsn, lsn);
+                break;
+            } else {
+                messageCount += applyTransaction();
+            }
+            message = stream.peekMessage(Duration.ZERO);
+        }
     }
 
     /** Commits what the writer holds, unless another command has moved the position. */
@@ -105,6 +120,7 @@ final class Applier {
 
     /** Returns the number of messages. */
     private int applyTransaction() throws SQLException, InterruptedException {
+        PgOutput.Message previous = null;
         for (int messageCount = 1; ; messageCount++) {
             PgOutput.Message message = stream.peekMessage(POLL_TIMEOUT);
             while (message == null) {
@@ -113,7 +129,12 @@ final class Applier {
             }
             stream.removeMessage();
             switch (message) {
-                case PgOutput.Relation relation -> uncheckedColumnsByOid.put(relation.oid(), relation.columns());
+                case PgOutput.Relation relation -> {
+                    if (previous instanceof PgOutput.Relation root) {
+                        checkPartition(root.oid(), relation.oid());
+                    }
+                    uncheckedRelationsByOid.put(relation.oid(), relation);
+                }
                 case PgOutput.Change change -> {
                     SourceTable table = findTable(change.oid());
                     if (table != null) {
@@ -135,6 +156,15 @@ final class Applier {
                 }
                 case PgOutput.Begin _, PgOutput.Progress _ -> {}
             }
+            previous = message;
+        }
+    }
+
+    /** The source's catalog does not show a partition that was attached and removed again since the last batch. */
+    private void checkPartition(long rootOid, long oid) throws StaleTableException {
+        SourceTable root = schema.tables().get(rootOid);
+        if (root != null && root.isPartitioned() && !root.hasPartition(oid) && !schema.tables().containsKey(oid)) {
+            throw new StaleTableException(root, FollowedSchema.NEW_PARTITION_REASON);
         }
     }
 
@@ -144,16 +174,16 @@ final class Applier {
             return null;
         }
         changedOids.add(oid);
-        List<PgOutput.Column> columns = uncheckedColumnsByOid.remove(oid);
-        if (columns != null) {
-            schema.adoptColumns(oid, columns);
+        PgOutput.Relation relation = uncheckedRelationsByOid.remove(oid);
+        if (relation != null) {
+            schema.adoptColumns(relation);
         }
         return schema.tables().get(oid);
     }
 
     private CannotFollowException explainFailure(SQLException cause) {
         return new CannotFollowException(
-                "cannot apply the transactions after LSN %s to %s: %s\nTo skip them, copy the affected table again: in Lockstep, set followed = false on it and drop it, then start the command again."
+                "cannot apply the transactions after LSN %s to %s: %s\nOnce the source has no such rows, start the command with --recopy-table for the affected table."
                         .formatted(
                                 Sql.formatLsn(committedLsn),
                                 changedOids.stream()

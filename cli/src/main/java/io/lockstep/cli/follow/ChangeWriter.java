@@ -2,7 +2,9 @@ package io.lockstep.cli.follow;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.ObjectArrays;
 import java.sql.Connection;
@@ -20,6 +22,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGStatement;
 
 /**
  * Writes changes in one transaction of the cluster at a time. It sends their net effect in a few statements on arrays, and those
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeWriter {
     private static final int MAX_BUFFERED_BYTES = 8 << 20;
+    private static final int MAX_ROWS_PER_KEYLESS_DELETION = 20_000;
 
     private final Connection connection;
     private final Function<SourceTable, String> nameFormatter;
@@ -93,22 +97,23 @@ final class ChangeWriter {
 
     private Row fetchRow(SourceTable table, List<String> key) throws SQLException {
         flushChanges();
-        // As text, since the driver would otherwise receive some types in binary and print them differently.
         String sql = "SELECT %s FROM %s WHERE %s"
                 .formatted(
-                        joinAll(table.columns(), column -> column.formatName() + "::text", ", "),
+                        table.formatColumns(),
                         table.formatName(),
                         joinAll(table.listKeyColumns(), ChangeWriter::formatEquality, " AND "));
-        List<Row> rows =
-                Sql.query(connection, row -> Row.readFrom(row, table.columns().size()), sql, key.toArray());
+        List<Row> rows = queryRows(table, sql, key.toArray());
         if (rows.isEmpty()) {
-            throw CannotFollowException.forTable(table, "lacks the row " + key + " that the source has updated");
+            throw new StaleTableException(table, "lacks the row " + key + " that the source has updated");
         }
         return rows.getFirst();
     }
 
     private void addBufferedChanges() throws SQLException {
         for (TableChanges changes : changesByOid.values()) {
+            if (!changes.table().hasKey()) {
+                addCountChanges(changes);
+            }
             // Deletions come first, since two texts such as 1.0 and 1.00 can be the same key.
             addDeletions(changes.table(), changes.deletedKeys());
             Multimaps.index(changes.rowsByKey().values(), Row::unchangedIndexes)
@@ -117,6 +122,68 @@ final class ChangeWriter {
         }
         changesByOid.clear();
         bufferedBytes = 0;
+    }
+
+    /** SQL cannot name one of several equal rows, so this deletes them all, and inserts those again that should remain. */
+    private void addCountChanges(TableChanges changes) throws SQLException {
+        SourceTable table = changes.table();
+        Map<List<@Nullable String>, Integer> counts = changes.countChangesByRow();
+        List<List<@Nullable String>> removedRows =
+                List.copyOf(Maps.filterValues(counts, count -> count < 0).keySet());
+        for (List<List<@Nullable String>> rows : Lists.partition(removedRows, MAX_ROWS_PER_KEYLESS_DELETION)) {
+            deleteMatchingRows(table, rows).forEach(row -> changes.changeCount(row, 1));
+        }
+        List<Row> insertedRows = new ArrayList<>();
+        for (Map.Entry<List<@Nullable String>, Integer> entry : counts.entrySet()) {
+            if (entry.getValue() < 0) {
+                throw new StaleTableException(table, "lacks a row that the source has updated or deleted");
+            }
+            insertedRows.addAll(Collections.nCopies(entry.getValue(), Row.createFrom(entry.getKey())));
+        }
+        if (!insertedRows.isEmpty()) {
+            addUpsert(table, new BitSet(0), insertedRows);
+        }
+    }
+
+    /** Deletes and returns every row that equals one of {@code rows}, and perhaps others. It compares text, which every type has. */
+    private List<Row> deleteMatchingRows(SourceTable table, List<List<@Nullable String>> rows) throws SQLException {
+        List<SourceTable.Column> columns = table.columns();
+        List<Integer> comparedIndexes = IntStream.range(0, columns.size())
+                .filter(index -> !columns.get(index).isFloatingPoint())
+                .boxed()
+                .toList();
+        String condition = "concat(''%s) = ANY (?::text[])"
+                .formatted(joinAll(
+                        Lists.transform(comparedIndexes, columns::get), column -> ", " + column.formatName() + ", '|'", ""));
+        List<Object> values = new ArrayList<>();
+        values.add(rows.stream()
+                .map(row -> comparedIndexes.stream()
+                        .map(index -> Strings.nullToEmpty(row.get(index)) + "|")
+                        .collect(Collectors.joining()))
+                .toArray(String[]::new));
+        SourceTable.Column lookupColumn = table.findLookupColumn().orElse(null);
+        if (lookupColumn != null) {
+            int lookupIndex = columns.indexOf(lookupColumn);
+            List<@Nullable String> lookupValues = Lists.transform(rows, row -> row.get(lookupIndex));
+            if (!lookupValues.contains(null)) {
+                condition += " AND %s = ANY (?::text[]::%s[])".formatted(lookupColumn.formatName(), lookupColumn.castType());
+                values.add(lookupValues.stream().distinct().toArray(String[]::new));
+            }
+        }
+        beginTransaction();
+        sendStatements();
+        return queryRows(
+                table,
+                "DELETE FROM %s WHERE %s RETURNING %s".formatted(nameFormatter.apply(table), condition, table.formatColumns()),
+                values.toArray());
+    }
+
+    private List<Row> queryRows(SourceTable table, String sql, Object[] values) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            // The driver would otherwise receive some types in binary, and print them differently.
+            statement.unwrap(PGStatement.class).setPrepareThreshold(0);
+            return Sql.query(statement, row -> Row.readFrom(row, table.columns().size()), values);
+        }
     }
 
     /** Deletes the keys that differ only in their last column with one statement. */
@@ -166,16 +233,17 @@ final class ChangeWriter {
                         .toList(),
                 column -> column.formatName() + " = excluded." + column.formatName(),
                 ", ");
+        String conflictClause = "ON CONFLICT (%s) DO %s"
+                .formatted(table.formatKeyColumns(), assignments.isEmpty() ? "NOTHING" : "UPDATE SET " + assignments);
         addStatement(
-                "INSERT INTO %s (%s) SELECT %s FROM unnest(%s) AS changes (%s) ON CONFLICT (%s) DO %s"
+                "INSERT INTO %s (%s) SELECT %s FROM unnest(%s) AS changes (%s) %s"
                         .formatted(
                                 nameFormatter.apply(table),
                                 names,
                                 joinAll(columns, column -> column.formatName() + "::" + column.castType(), ", "),
                                 joinAll(columns, _ -> "?::text[]", ", "),
                                 names,
-                                table.formatKeyColumns(),
-                                assignments.isEmpty() ? "NOTHING" : "UPDATE SET " + assignments),
+                                table.hasKey() ? conflictClause : ""),
                 indexes.stream()
                         .map(index ->
                                 rows.stream().map(row -> row.values()[index]).toArray(String[]::new))

@@ -2,6 +2,7 @@ package io.lockstep.cli.follow;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Strings;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.sql.Connection;
@@ -9,14 +10,17 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the tables while the source takes writes and the follower runs. It reads the source at a snapshot, and the cluster at a
@@ -28,8 +32,15 @@ final class Comparison {
 
     /** A table's changes after the snapshot, and whether they begin with a TRUNCATE. */
     private record Overlay(TableChanges changes, boolean isTruncated) {
-        boolean hasChanged(List<String> key) {
+        boolean hasChanged(List<@Nullable String> key) {
             return changes.rowsByKey().containsKey(key) || changes.deletedKeys().contains(key);
+        }
+    }
+
+    /** {@code key} has all values of a table without a primary key. */
+    private record RowHash(List<@Nullable String> key, long hash) {
+        int getBucket() {
+            return Math.floorMod(key.hashCode(), BUCKET_COUNT);
         }
     }
 
@@ -124,76 +135,61 @@ final class Comparison {
     }
 
     /** Sums the hashes of the rows in buckets, and reads both tables again only to name the rows in differing buckets. */
-    private List<List<String>> findDifferingKeys(Connection reader, Overlay overlay) throws SQLException {
-        SourceTable table = overlay.changes.table();
-        Map<List<String>, Row> unseenRows = new HashMap<>(overlay.changes.rowsByKey());
-        Set<List<String>> differingKeys = new LinkedHashSet<>();
+    private List<List<@Nullable String>> findDifferingKeys(Connection reader, Overlay overlay) throws SQLException {
         long[] sums = new long[BUCKET_COUNT];
-        scanSource(reader, overlay, (key, row) -> sums[getBucket(key)] += hashRow(table, row));
-        scanTable(mirror.connection(), table, (key, row) -> {
-            rowCount++;
-            Row expected = unseenRows.remove(key);
-            if (!overlay.hasChanged(key)) {
-                sums[getBucket(key)] -= hashRow(table, row);
-            } else if (expected == null || hashRow(table, expected.completeFrom(row)) != hashRow(table, row)) {
-                differingKeys.add(key);
-            }
-        });
-        differingKeys.addAll(unseenRows.keySet());
+        rowCount += scanBothSides(reader, overlay, (row, count) -> sums[row.getBucket()] += count * row.hash);
         Set<Integer> buckets = IntStream.range(0, BUCKET_COUNT)
                 .filter(bucket -> sums[bucket] != 0)
                 .limit(MAX_LISTED_KEY_COUNT)
                 .boxed()
                 .collect(Collectors.toSet());
+        Map<RowHash, Integer> counts = new LinkedHashMap<>();
         if (!buckets.isEmpty()) {
-            Map<List<String>, Long> hashesByKey = new HashMap<>();
-            BiConsumer<List<String>, Row> toggleRow = (key, row) -> {
-                if (buckets.contains(getBucket(key)) && !overlay.hasChanged(key)) {
-                    hashesByKey.merge(key, hashRow(table, row), (first, second) -> first.equals(second) ? null : first);
-                }
-            };
-            scanSource(reader, overlay, toggleRow);
-            scanTable(mirror.connection(), table, toggleRow);
-            differingKeys.addAll(hashesByKey.keySet());
-        }
-        return differingKeys.stream().limit(MAX_LISTED_KEY_COUNT).toList();
-    }
-
-    private static void scanSource(Connection reader, Overlay overlay, BiConsumer<List<String>, Row> consumer)
-            throws SQLException {
-        if (!overlay.isTruncated) {
-            scanTable(reader, overlay.changes.table(), (key, row) -> {
-                if (!overlay.hasChanged(key)) {
-                    consumer.accept(key, row);
+            scanBothSides(reader, overlay, (row, count) -> {
+                if (buckets.contains(row.getBucket())) {
+                    counts.merge(row, count, Integer::sum);
+                    counts.remove(row, 0);
                 }
             });
         }
+        return counts.keySet().stream().map(RowHash::key).distinct().limit(MAX_LISTED_KEY_COUNT).toList();
     }
 
-    private static void scanTable(Connection connection, SourceTable table, BiConsumer<List<String>, Row> consumer)
-            throws SQLException {
+    /** Passes each expected row to {@code consumer} with its count, and each row of the cluster with -1. Returns the number of the latter. */
+    private long scanBothSides(Connection reader, Overlay overlay, ObjIntConsumer<RowHash> consumer) throws SQLException {
+        SourceTable table = overlay.changes.table();
         int[] keyIndexes = table.listKeyIndexes();
-        Sql.scanTable(connection, table, "true", row -> consumer.accept(row.selectKey(keyIndexes), row));
-    }
-
-    private static int getBucket(List<String> key) {
-        return Math.floorMod(key.hashCode(), BUCKET_COUNT);
+        Function<Row, List<@Nullable String>> keySelector =
+                row -> table.hasKey() ? new ArrayList<>(row.selectKey(keyIndexes)) : row.normalizeValues(table);
+        Function<Row, RowHash> hasher = row -> new RowHash(keySelector.apply(row), hashRow(table, row));
+        String query = "SELECT " + table.formatColumns() + " FROM " + table.formatName();
+        if (!overlay.isTruncated) {
+            Sql.scanRows(reader, query, row -> {
+                RowHash rowHash = hasher.apply(row);
+                if (!overlay.hasChanged(rowHash.key)) {
+                    consumer.accept(rowHash, 1);
+                }
+            });
+        }
+        Map<List<String>, Row> changedRows = new HashMap<>(overlay.changes.rowsByKey());
+        AtomicLong clusterRowCount = new AtomicLong();
+        Sql.scanRows(mirror.connection(), query, row -> {
+            RowHash rowHash = hasher.apply(row);
+            consumer.accept(rowHash, -1);
+            changedRows.computeIfPresent(row.selectKey(keyIndexes), (_, changed) -> changed.completeFrom(row));
+            clusterRowCount.incrementAndGet();
+        });
+        changedRows.values().forEach(row -> consumer.accept(hasher.apply(row), 1));
+        overlay.changes
+                .countChangesByRow()
+                .forEach((values, count) -> consumer.accept(hasher.apply(Row.createFrom(values)), count));
+        return clusterRowCount.get();
     }
 
     private static long hashRow(SourceTable table, Row row) {
         Hasher hasher = Hashing.murmur3_128().newHasher();
-        for (int i = 0; i < row.values().length; i++) {
-            String value = row.values()[i];
-            if (value == null) {
-                hasher.putInt(-1);
-                continue;
-            }
-            // The two servers print a few floating-point values with different digits.
-            switch (table.columns().get(i).castType()) {
-                case "double precision" -> hasher.putInt(0).putDouble(Double.parseDouble(value));
-                case "real" -> hasher.putInt(0).putFloat(Float.parseFloat(value));
-                default -> hasher.putInt(value.length()).putUnencodedChars(value);
-            }
+        for (String value : row.normalizeValues(table)) {
+            hasher.putInt(value == null ? -1 : value.length()).putUnencodedChars(Strings.nullToEmpty(value));
         }
         return hasher.hash().asLong();
     }

@@ -173,10 +173,15 @@ final class Cutover {
                 CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
                   RAISE read_only_sql_transaction USING MESSAGE = 'table ' || TG_TABLE_NAME || ' has moved to Lockstep';
                 END $$""".formatted(REFUSAL_FUNCTION));
+        List<String> names = new ArrayList<>();
         for (SourceTable table : tables) {
+            names.add(table.formatName());
+            table.partitions().forEach(partition -> names.add(partition.name()));
+        }
+        for (String name : names) {
             Sql.execute(source.connection(), """
                     CREATE OR REPLACE TRIGGER lockstep_refuse_write BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s EXECUTE FUNCTION %2$s();
-                    ALTER TABLE %1$s ENABLE ALWAYS TRIGGER lockstep_refuse_write""".formatted(table.formatName(), REFUSAL_FUNCTION));
+                    ALTER TABLE %1$s ENABLE ALWAYS TRIGGER lockstep_refuse_write""".formatted(name, REFUSAL_FUNCTION));
         }
         System.out.println(
                 "the source refuses writes from now on; if this command fails, repeat it, or run lockstep follow cancel");

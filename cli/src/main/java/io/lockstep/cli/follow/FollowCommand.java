@@ -64,13 +64,19 @@ public final class FollowCommand implements Callable<Integer> {
             description = "A table not to follow. May be repeated.")
     List<String> excludedNames = new ArrayList<>();
 
+    @Option(
+            names = "--recopy-table",
+            paramLabel = "[SCHEMA.]TABLE",
+            description = "A followed table to copy again first. May be repeated.")
+    List<String> recopiedNames = new ArrayList<>();
+
     @Option(names = "--jobs", description = "Number of connections that copy tables.")
     int connectionCount = 4;
 
     @Override
     public Integer call() throws SQLException, InterruptedException {
         checkArgument(connectionCount > 0, "--jobs must be positive, but is %s", connectionCount);
-        new Follower(urls.parseSourceUrl(), urls.target.parseUrl(), excludedNames, connectionCount).run();
+        new Follower(urls.parseSourceUrl(), urls.target.parseUrl(), excludedNames, recopiedNames, connectionCount).run();
         return 0;
     }
 

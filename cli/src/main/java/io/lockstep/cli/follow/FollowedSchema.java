@@ -9,9 +9,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The definitions of the followed tables. Each change goes into the open transaction of the {@link #writer}. */
 final class FollowedSchema {
+    static final String NEW_PARTITION_REASON = "has a new partition that may have had rows before it was attached";
+
     private final Source source;
     private final Mirror mirror;
     private final ChangeWriter writer;
@@ -58,18 +61,72 @@ final class FollowedSchema {
         }
     }
 
+    /** Hides a table from the stream until it gets a new copy, and returns its definition. */
+    SourceTable suspendTable(long oid) {
+        return requireNonNull(tables.remove(oid));
+    }
+
+    void dropTable(SourceTable stored) throws SQLException {
+        writer.execute("DROP TABLE " + stored.formatName());
+        removeDefinition(stored);
+    }
+
+    /** Moves the rows of the complete {@code copy} into its table, which {@code emptying} prepares. Views, indexes and grants remain. */
+    void refillTable(SourceTable copy, List<String> emptying) throws SQLException {
+        executeAll(emptying);
+        writer.execute("INSERT INTO %1$s (%2$s) SELECT %2$s FROM %3$s"
+                .formatted(copy.formatName(), copy.formatColumns(), copy.formatStagingName()));
+        storeDefinition(copy);
+    }
+
+    /** Adopts new, empty partitions. PostgreSQL replicates no other change of partitions, so each batch needs this before its commit. */
+    void checkPartitions() throws SQLException {
+        List<SourceTable> partitioned =
+                tables.values().stream().filter(SourceTable::isPartitioned).toList();
+        if (partitioned.isEmpty()) {
+            return;
+        }
+        for (SourceTable current : source.refreshPartitions(partitioned)) {
+            SourceTable stored = requireNonNull(tables.get(current.oid()));
+            if (!current.equals(stored)) {
+                checkPartitions(stored, current);
+                storeDefinition(current);
+            }
+        }
+    }
+
+    void checkPartitions(SourceTable stored, SourceTable current) throws SQLException {
+        Map<Long, String> versionsByOid = current.partitions().stream()
+                .collect(Collectors.toMap(SourceTable.Partition::oid, SourceTable.Partition::version));
+        for (SourceTable.Partition partition : stored.partitions()) {
+            if (!partition.version().equals(versionsByOid.remove(partition.oid()))) {
+                throw new StaleTableException(
+                        stored, "had its partition " + partition.name() + " dropped, detached, truncated or rewritten");
+            }
+        }
+        for (long oid : versionsByOid.keySet()) {
+            if (!source.isUnused(oid)) {
+                throw new StaleTableException(stored, NEW_PARTITION_REASON);
+            }
+        }
+    }
+
     void adoptEnums(List<Source.EnumType> enums) throws SQLException {
         executeAll(Migrations.planEnums(mirror.fetchCatalog(), enums));
     }
 
-    /** Gives a table the {@code columns} that the stream has announced. */
-    void adoptColumns(long oid, List<PgOutput.Column> columns) throws SQLException {
+    /** Gives a table the columns that the stream has announced. */
+    void adoptColumns(PgOutput.Relation relation) throws SQLException {
+        long oid = relation.oid();
         SourceTable stored = requireNonNull(tables.get(oid));
+        if (!stored.hasKey() && !relation.hasFullIdentity()) {
+            throw new StaleTableException(stored, "was changed without REPLICA IDENTITY FULL");
+        }
         // The source may have dropped the table since.
         SourceTable current = source.fetchTables(source.connection(), oid).stream()
                 .findFirst()
                 .orElse(stored);
-        Migrations.Migration migration = Migrations.planColumns(stored, columns, current, /* isCaughtUp= */ false);
+        Migrations.Migration migration = Migrations.planColumns(stored, relation.columns(), current, /* isCaughtUp= */ false);
         if (!migration.result().equals(stored)) {
             adoptEnums(source.fetchEnums());
             executeAll(migration.statements());
@@ -88,8 +145,7 @@ final class FollowedSchema {
         for (SourceTable stored : List.copyOf(tables.values())) {
             SourceTable table = current.tables().get(stored.oid());
             if (table == null) {
-                writer.execute("DROP TABLE " + stored.formatName());
-                removeDefinition(stored);
+                dropTable(stored);
             } else if (!table.equals(stored)) {
                 changed.add(table);
                 executeAll(Migrations.planColumns(stored, table.listReplicatedColumns(), table, /* isCaughtUp= */ true)

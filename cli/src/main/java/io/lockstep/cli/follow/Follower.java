@@ -9,7 +9,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -31,18 +30,22 @@ final class Follower {
     private final DatabaseUrl sourceUrl;
     private final DatabaseUrl url;
     private final List<String> excludedNames;
+    private final List<String> recopiedNames;
     private final TableCopier copier;
+    private final Recopier recopier;
     private final LagReport lagReport = new LagReport();
     private final Set<String> printedNotices = new HashSet<>();
     private boolean hasConnected;
     private boolean hasState;
     private long appliedLsn;
 
-    Follower(DatabaseUrl sourceUrl, DatabaseUrl url, List<String> excludedNames, int connectionCount) {
+    Follower(DatabaseUrl sourceUrl, DatabaseUrl url, List<String> excludedNames, List<String> recopiedNames, int connectionCount) {
         this.sourceUrl = sourceUrl;
         this.url = url;
         this.excludedNames = excludedNames;
+        this.recopiedNames = new ArrayList<>(recopiedNames);
         copier = new TableCopier(url, connectionCount);
+        recopier = new Recopier(copier);
     }
 
     /** Returns after a cutover or a cancellation. */
@@ -55,15 +58,18 @@ final class Follower {
                 follow(source, mirror);
                 return;
             } catch (SQLException e) {
-                // A second attempt finds what another command has changed, and the enum labels that the source has
-                // added.
-                if (RetryingConnection.isTransient(e) ? !hasConnected : !hasState || failedLsn == appliedLsn) {
+                if (RetryingConnection.isTransient(e) ? !hasConnected : !hasState) {
                     throw e;
                 }
                 if (RetryingConnection.isTransient(e)) {
                     System.err.println("retrying after an error: " + e.getMessage());
-                } else {
+                } else if (failedLsn != appliedLsn) {
+                    // A second attempt finds what another command has changed, and DDL of the source that was not visible yet.
                     failedLsn = appliedLsn;
+                } else if (e instanceof StaleTableException cause) {
+                    recopier.addStaleTable(cause);
+                } else {
+                    throw e;
                 }
                 Thread.sleep(RETRY_DELAY);
             }
@@ -150,7 +156,7 @@ final class Follower {
         source.dropReplication();
         source.createPublication();
         Set<Long> oids =
-                publishTables(source, source.fetchSchema(excludedNames).tables().values());
+                copier.publishTables(source, source.fetchSchema(excludedNames).tables().values());
         try (SourceSnapshot snapshot = SourceSnapshot.create(source, /* isTemporary= */ false)) {
             List<SourceTable> copies = copier.copyTables(snapshot, oids, mirror);
             FollowedSchema schema = new FollowedSchema(source, mirror);
@@ -166,23 +172,7 @@ final class Follower {
         }
     }
 
-    private Set<Long> publishTables(Source source, Collection<SourceTable> tables) throws SQLException {
-        System.out.println("copying " + tables.size() + " tables");
-        for (SourceTable table : tables) {
-            source.setPublished(table, true);
-            table.columns().stream()
-                    .filter(column -> column.unsupportedType() != null)
-                    .forEach(column -> printNotice("column %s of %s has the type %s, and is stored as text"
-                            .formatted(column.formatName(), table.formatName(), column.unsupportedType())));
-        }
-        return tables.stream().map(SourceTable::oid).collect(Collectors.toSet());
-    }
-
     private void applyStream(Source source, Mirror mirror) throws SQLException, InterruptedException {
-        mirror.execute("SET lockstep.wait_timeout = '30s'");
-        for (Connection connection : List.of(mirror.connection(), source.connection())) {
-            connection.setNetworkTimeout(Runnable::run, (int) NETWORK_TIMEOUT.toMillis());
-        }
         for (SourceTable table : source.fetchTables(source.connection(), 0)) {
             if (table.matchesAny(excludedNames)) {
                 source.setPublished(table, false);
@@ -196,9 +186,14 @@ final class Follower {
             schema.forgetReleasedTables(excludedNames);
             schema.adoptEnums(source.fetchEnums());
             applier.commitBatch();
-            System.out.printf(
-                    "following %d tables from LSN %s%n", schema.tables().size(), Sql.formatLsn(appliedLsn));
             try {
+                selectRecopiedTables(schema);
+                recopier.recopyTables(source, mirror, schema, applier);
+                mirror.execute("SET lockstep.wait_timeout = '30s'");
+                for (Connection each : List.of(mirror.connection(), source.connection())) {
+                    each.setNetworkTimeout(Runnable::run, (int) NETWORK_TIMEOUT.toMillis());
+                }
+                printPosition(schema, applier);
                 Source.Schema adopted = null;
                 while (true) {
                     Source.Schema current = source.fetchSchema(excludedNames);
@@ -242,17 +237,32 @@ final class Follower {
             }
         }
         if (!newTables.isEmpty()) {
-            Set<Long> oids = publishTables(source, newTables);
+            Set<Long> oids = copier.publishTables(source, newTables);
             try (SourceSnapshot snapshot = SourceSnapshot.create(source, /* isTemporary= */ true)) {
                 List<SourceTable> copies = copier.copyTables(snapshot, oids, mirror);
                 applier.applyUntil(snapshot.getLsn());
                 schema.addCopiedTables(copies);
                 applier.commitBatch();
             }
-            System.out.printf(
-                    "following %d tables from LSN %s%n", schema.tables().size(), Sql.formatLsn(applier.committedLsn()));
+            printPosition(schema, applier);
         }
         return true;
+    }
+
+    private void selectRecopiedTables(FollowedSchema schema) throws CannotFollowException {
+        for (String name : recopiedNames) {
+            recopier.addStaleTable(schema.tables().values().stream()
+                    .filter(table -> table.matchesAny(List.of(name)))
+                    .findFirst()
+                    .orElseThrow(() -> new CannotFollowException("--recopy-table " + name + " names no followed table"))
+                    .oid());
+        }
+        recopiedNames.clear();
+    }
+
+    private static void printPosition(FollowedSchema schema, Applier applier) {
+        System.out.printf(
+                "following %d tables from LSN %s%n", schema.tables().size(), Sql.formatLsn(applier.committedLsn()));
     }
 
     private void printNotice(String message) {

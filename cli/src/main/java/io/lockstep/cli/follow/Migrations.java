@@ -7,7 +7,8 @@ import io.lockstep.sql.catalog.Declaration;
 import io.lockstep.sql.catalog.Namespace;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Derives the statements that bring the cluster's definitions to those of the source. */
 final class Migrations {
@@ -17,30 +18,59 @@ final class Migrations {
     private Migrations() {}
 
     /** Constraints and defaults wait for the cutover: the source enforces them, and the net effect of its changes has no order. */
-    static List<String> planCreation(SourceTable table) {
-        return List.of(
+    static List<String> planCreation(SourceTable table, long snapshotLsn) {
+        List<String> elements =
+                new ArrayList<>(Lists.transform(table.columns(), column -> column.formatName() + " " + column.type()));
+        if (table.hasKey()) {
+            elements.add("PRIMARY KEY (" + table.formatKeyColumns() + ")");
+        }
+        List<String> statements = Lists.newArrayList(
                 formatSchemaCreation(table.schema()),
-                "CREATE TABLE %s (%s, PRIMARY KEY (%s))"
-                        .formatted(
-                                table.formatStagingName(),
-                                table.columns().stream()
-                                        .map(column -> column.formatName() + " " + column.type())
-                                        .collect(Collectors.joining(", ")),
-                                table.formatKeyColumns()));
+                "CREATE TABLE " + table.formatStagingName() + " (" + String.join(", ", elements) + ")");
+        table.findLookupColumn()
+                .ifPresent(column -> statements.add("CREATE INDEX %s%d_%x ON %s (%s)"
+                        .formatted(SourceTable.LOOKUP_INDEX_PREFIX, table.oid(), snapshotLsn, table.formatStagingName(), column.formatName())));
+        return statements;
     }
 
     static List<String> planRenameToStaging(SourceTable table) {
         String stagingName = SourceTable.STAGING_PREFIX + table.oid();
-        return List.of(
-                "ALTER TABLE " + table.formatName() + " RENAME TO " + stagingName,
-                "ALTER INDEX " + table.formatSibling(table.keyName()) + " RENAME TO " + stagingName + "_pkey");
+        return planRename(table, table.name(), stagingName, table.keyName(), stagingName + "_pkey");
     }
 
     static List<String> planRenameFromStaging(SourceTable table) {
-        return List.of(
-                "ALTER TABLE " + table.formatStagingName() + " RENAME TO " + Database.quoteIdentifier(table.name()),
-                "ALTER INDEX " + table.formatSibling(SourceTable.STAGING_PREFIX + table.oid() + "_pkey") + " RENAME TO "
-                        + Database.quoteIdentifier(table.keyName()));
+        String stagingName = SourceTable.STAGING_PREFIX + table.oid();
+        return planRename(table, stagingName, table.name(), stagingName + "_pkey", table.keyName());
+    }
+
+    private static List<String> planRename(
+            SourceTable table, String oldName, String newName, String oldKeyName, String newKeyName) {
+        List<String> statements = Lists.newArrayList(
+                "ALTER TABLE " + table.formatSibling(oldName) + " RENAME TO " + Database.quoteIdentifier(newName));
+        if (table.hasKey()) {
+            statements.add(
+                    "ALTER INDEX " + table.formatSibling(oldKeyName) + " RENAME TO " + Database.quoteIdentifier(newKeyName));
+        }
+        return statements;
+    }
+
+    /** Plans to empty {@code stored} and give it the columns of {@code copy}, or returns nothing if their names or keys differ. */
+    static Optional<List<String>> planEmptying(SourceTable stored, SourceTable copy) {
+        if (!stored.formatName().equals(copy.formatName())
+                || !stored.keyName().equals(copy.keyName())
+                || !stored.keyColumnNumbers().equals(copy.keyColumnNumbers())) {
+            return Optional.empty();
+        }
+        List<String> actions = new ArrayList<>();
+        for (SourceTable.Column column : copy.columns()) {
+            stored.findColumn(column.number())
+                    .ifPresentOrElse(
+                            old -> actions.addAll(planColumnChange(old, column)),
+                            () -> actions.add("ADD COLUMN " + column.formatName() + " " + column.type()));
+        }
+        List<String> statements = Lists.newArrayList("TRUNCATE " + stored.formatName());
+        statements.addAll(formatAlterations(stored, copy, actions));
+        return Optional.of(statements);
     }
 
     static List<String> planEnums(Catalog catalog, List<Source.EnumType> enums) throws CannotFollowException {
@@ -79,7 +109,7 @@ final class Migrations {
      */
     static Migration planColumns(
             SourceTable stored, List<PgOutput.Column> replicated, SourceTable current, boolean isCaughtUp)
-            throws CannotFollowException {
+            throws StaleTableException {
         checkRowsUnchanged(stored, current);
         List<String> actions = new ArrayList<>();
         List<SourceTable.Column> columns = new ArrayList<>();
@@ -96,33 +126,44 @@ final class Migrations {
                 columns.add(latest);
                 actions.addAll(planColumn(stored, latest, current));
             } else {
-                throw CannotFollowException.forTable(
+                throw new StaleTableException(
                         stored,
                         "had its column \"" + column.name()
                                 + "\" replaced or changed twice before the follower saw the first change");
             }
         }
         SourceTable result = stored.withColumns(columns);
-        stored.columns().stream()
-                .filter(column -> result.findColumn(column.number()).isEmpty())
-                .forEach(column -> actions.addFirst("DROP COLUMN " + column.formatName()));
-        return new Migration(
-                Lists.transform(actions, action -> "ALTER TABLE " + stored.formatName() + " " + action), result);
+        return new Migration(formatAlterations(stored, result, actions), result);
+    }
+
+    /** Returns the statements that drop the columns which {@code result} lacks, and then run {@code actions}. */
+    private static List<String> formatAlterations(SourceTable stored, SourceTable result, List<String> actions) {
+        return Stream.concat(
+                        stored.columns().stream()
+                                .filter(column -> result.findColumn(column.number()).isEmpty())
+                                .map(column -> "DROP COLUMN " + column.formatName()),
+                        actions.stream())
+                .map(action -> "ALTER TABLE " + stored.formatName() + " " + action)
+                .toList();
+    }
+
+    private static List<String> planColumnChange(SourceTable.Column old, SourceTable.Column column) {
+        List<String> actions = new ArrayList<>();
+        if (!old.name().equals(column.name())) {
+            actions.add("RENAME COLUMN " + old.formatName() + " TO " + column.formatName());
+        }
+        if (!old.type().equals(column.type())) {
+            actions.add("ALTER COLUMN " + column.formatName() + " TYPE " + column.type());
+        }
+        return actions;
     }
 
     private static List<String> planColumn(SourceTable stored, SourceTable.Column column, SourceTable current)
-            throws CannotFollowException {
+            throws StaleTableException {
         SourceTable.Column old = stored.findColumn(column.number()).orElse(null);
         String name = column.formatName();
         if (old != null) {
-            List<String> actions = new ArrayList<>();
-            if (!old.name().equals(column.name())) {
-                actions.add("RENAME COLUMN " + old.formatName() + " TO " + name);
-            }
-            if (!old.type().equals(column.type())) {
-                actions.add("ALTER COLUMN " + name + " TYPE " + column.type());
-            }
-            return actions;
+            return planColumnChange(old, column);
         }
         if (column.missingValue() != null) {
             return List.of(
@@ -130,7 +171,7 @@ final class Migrations {
                     "ALTER COLUMN " + name + " DROP DEFAULT");
         }
         if (stored.fileNode() != current.fileNode()) {
-            throw CannotFollowException.forTable(
+            throw new StaleTableException(
                     stored,
                     "was rewritten when or after it got the column " + name
                             + ", as for a volatile default, and PostgreSQL does not replicate those values");
@@ -139,7 +180,7 @@ final class Migrations {
     }
 
     /** Throws if the source may have changed rows of the table without replicating that. */
-    private static void checkRowsUnchanged(SourceTable stored, SourceTable current) throws CannotFollowException {
+    static void checkRowsUnchanged(SourceTable stored, SourceTable current) throws StaleTableException {
         String reason = current.problem();
         if (!current.isPublished()) {
             reason = "was removed from the publication";
@@ -147,6 +188,8 @@ final class Migrations {
             reason = "was moved to another schema";
         } else if (reason == null && !current.keyColumnNumbers().equals(stored.keyColumnNumbers())) {
             reason = "has another primary key";
+        } else if (!current.hasKey() && !current.hasFullIdentity()) {
+            reason = "has lost REPLICA IDENTITY FULL";
         }
         for (SourceTable.Column old : stored.columns()) {
             SourceTable.Column column = current.findColumn(old.number()).orElse(old);
@@ -160,7 +203,7 @@ final class Migrations {
             }
         }
         if (reason != null) {
-            throw CannotFollowException.forTable(stored, reason);
+            throw new StaleTableException(stored, reason);
         }
     }
 

@@ -2,6 +2,7 @@ package io.lockstep.cli.follow;
 
 import com.google.common.base.Stopwatch;
 import io.lockstep.cli.transfer.Database;
+import io.lockstep.cli.transfer.RetryingConnection;
 import io.lockstep.client.DatabaseUrl;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A connection to the cluster, with the follower's state in the schema {@code lockstep_follow}. */
@@ -161,14 +163,32 @@ final class Mirror implements AutoCloseable {
         }
     }
 
-    /** Returns the statements that make every followed table writable. */
+    /** Tries {@code statements} in a block, which applies no DDL before its commit. */
+    boolean acceptsDefinitions(List<String> statements) throws SQLException {
+        boolean isAccepted = true;
+        try {
+            execute("BEGIN; " + String.join(";\n", statements));
+        } catch (SQLException e) {
+            if (RetryingConnection.isTransient(e)) {
+                throw e;
+            }
+            isAccepted = false;
+        }
+        execute("ROLLBACK");
+        return isAccepted;
+    }
+
+    /** Returns the statements that make every followed table writable, and drop the follower's indexes. */
     String formatRelease() throws SQLException {
         Catalog catalog = fetchCatalog();
         Namespace namespace = new Namespace(catalog, List.of());
-        return catalog.tables().stream()
-                .filter(Table::isFollowed)
-                .map(table ->
-                        "ALTER TABLE " + namespace.formatQualifiedName(table.name()) + " SET (followed = false);\n")
+        return Stream.concat(
+                        catalog.indexes().stream()
+                                .filter(index -> namespace.getLocalName(index.name()).startsWith(SourceTable.LOOKUP_INDEX_PREFIX))
+                                .map(index -> "DROP INDEX " + namespace.formatQualifiedName(index.name()) + ";\n"),
+                        catalog.tables().stream()
+                                .filter(Table::isFollowed)
+                                .map(table -> "ALTER TABLE " + namespace.formatQualifiedName(table.name()) + " SET (followed = false);\n"))
                 .collect(Collectors.joining());
     }
 

@@ -27,8 +27,11 @@ final class PgOutput {
 
     record Column(String name, long typeOid, int typmod) {}
 
-    /** Precedes the first change of a table in a stream, and the first after each change of its definition. */
-    record Relation(long oid, List<Column> columns) implements Message {}
+    /**
+     * Precedes the first change of a table in a stream, and the first after each change of its definition. Changes of a partition are
+     * sent as those of its root, and the partition's own message follows that of the root.
+     */
+    record Relation(long oid, boolean hasFullIdentity, List<Column> columns) implements Message {}
 
     /** An insert or update has a {@code newRow}. A deletion has an {@code oldRow}, as has an update that may change the key. */
     record Change(long oid, @Nullable Row oldRow, @Nullable Row newRow) implements Message {}
@@ -64,13 +67,13 @@ final class PgOutput {
         long oid = readOid(input);
         var _ = readString(input); // The schema.
         var _ = readString(input); // The name.
-        skipBytes(input, 1); // The replica identity.
+        boolean hasFullIdentity = input.get() == 'f';
         List<Column> columns = new ArrayList<>();
         for (int remainingCount = input.getShort(); remainingCount > 0; remainingCount--) {
             skipBytes(input, 1); // Whether the column is in the replica identity.
             columns.add(new Column(readString(input), readOid(input), input.getInt()));
         }
-        return new Relation(oid, columns);
+        return new Relation(oid, hasFullIdentity, columns);
     }
 
     private static Change decodeChange(ByteBuffer input) {

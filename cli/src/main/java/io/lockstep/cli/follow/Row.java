@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,12 @@ import org.jspecify.annotations.Nullable;
  * @param unchangedIndexes the columns that an update has not sent, because they are stored out of line (TOAST) and kept their value
  */
 record Row(@Nullable String[] values, BitSet unchangedIndexes) {
+    private static final Pattern NUMBER = Pattern.compile("[0-9][0-9.eE+-]*");
+
+    static Row createFrom(List<@Nullable String> values) {
+        return new Row(values.toArray(String[]::new), new BitSet(0));
+    }
+
     static Row readFrom(ResultSet result, int columnCount) throws SQLException {
         @Nullable String[] values = new String[columnCount];
         for (int i = 0; i < columnCount; i++) {
@@ -31,6 +38,23 @@ record Row(@Nullable String[] values, BitSet unchangedIndexes) {
         return Arrays.stream(keyIndexes)
                 .mapToObj(index -> requireNonNull(values[index]))
                 .toList();
+    }
+
+    /** Returns the values in a form that is equal on both servers, which print a few floating-point values with different digits. */
+    List<@Nullable String> normalizeValues(SourceTable table) {
+        @Nullable String[] result = values.clone();
+        for (int i = 0; i < result.length; i++) {
+            SourceTable.Column column = table.columns().get(i);
+            String value = result[i];
+            if (value != null && column.isFloatingPoint()) {
+                boolean isReal = column.castType().startsWith("real");
+                result[i] = NUMBER.matcher(value)
+                        .replaceAll(number -> isReal
+                                ? Float.toString(Float.parseFloat(number.group()))
+                                : Double.toString(Double.parseDouble(number.group())));
+            }
+        }
+        return Arrays.asList(result);
     }
 
     /** Takes the unchanged values from the {@code previous} version, as far as that has them. */

@@ -1,5 +1,7 @@
 package io.lockstep.cli.follow;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.lockstep.client.DatabaseUrl;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -15,6 +17,7 @@ import java.util.TreeMap;
 final class Source implements AutoCloseable {
     private static final int MIN_MAJOR_VERSION = 14;
     private static final String TABLES_QUERY = Sql.loadQuery("tables.sql");
+    private static final String PARTITIONS_QUERY = Sql.loadQuery("partitions.sql");
     private static final String ENUMS_QUERY = """
             SELECT nspname, typname, array(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)
             FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE typtype = 'e' ORDER BY t.oid""";
@@ -112,7 +115,45 @@ final class Source implements AutoCloseable {
 
     /** Returns the table {@code oid}, or all tables for 0, as {@code reader} sees them. */
     List<SourceTable> fetchTables(Connection reader, long oid) throws SQLException {
-        return Sql.query(reader, row -> SourceTable.parseJson(row.getString(1)), TABLES_QUERY, slotName, oid);
+        return addPartitions(
+                reader, Sql.query(reader, row -> SourceTable.parseJson(row.getString(1)), TABLES_QUERY, slotName, oid));
+    }
+
+    /** Returns {@code tables} with their partitions as of a position after every transaction that a stream has sent. */
+    List<SourceTable> refreshPartitions(List<SourceTable> tables) throws SQLException {
+        // A transaction is streamed just before it becomes visible. This waits for its locks, which it releases afterwards.
+        Sql.execute(connection, "SELECT count(*) FROM unnest(?::oid[]) roots (oid), pg_partition_tree(oid)", (Object)
+                listPartitionedOids(tables));
+        return addPartitions(connection, tables);
+    }
+
+    private static List<SourceTable> addPartitions(Connection reader, List<SourceTable> tables) throws SQLException {
+        long[] oids = listPartitionedOids(tables);
+        if (oids.length == 0) {
+            return tables;
+        }
+        ListMultimap<Long, SourceTable.Partition> partitionsByOid = ImmutableListMultimap.copyOf(Sql.query(
+                reader,
+                row -> Map.entry(
+                        row.getLong(1),
+                        new SourceTable.Partition(row.getLong(2), row.getString(3), row.getString(4), row.getBoolean(5))),
+                PARTITIONS_QUERY,
+                (Object) oids));
+        return tables.stream()
+                .map(table -> table.withPartitions(partitionsByOid.get(table.oid())))
+                .toList();
+    }
+
+    private static long[] listPartitionedOids(List<SourceTable> tables) {
+        return tables.stream().filter(SourceTable::isPartitioned).mapToLong(SourceTable::oid).toArray();
+    }
+
+    /** Returns whether the relation {@code oid} is empty, is replicated, and has never been truncated. */
+    boolean isUnused(long oid) throws SQLException {
+        return !Sql.queryTexts(connection, """
+                        SELECT 1 FROM pg_class
+                        WHERE oid = ?::oid AND relkind <> 'f' AND relpersistence = 'p' AND relfilenode IN (0, oid) AND pg_relation_size(oid) = 0""", oid)
+                .isEmpty();
     }
 
     /** Returns an LSN that follows every transaction that has committed, and that a stream reaches even if the source is idle. */
@@ -152,7 +193,15 @@ final class Source implements AutoCloseable {
     }
 
     void createPublication() throws SQLException {
-        Sql.execute(connection, "CREATE PUBLICATION " + slotName);
+        Sql.execute(connection, "CREATE PUBLICATION " + slotName + " WITH (publish_via_partition_root)");
+    }
+
+    /** Makes the stream send whole old rows. The source refuses updates of a published table that has neither those nor a key. */
+    void setFullIdentity(SourceTable table) throws SQLException {
+        // The application's statements queue behind this lock request. After the timeout, the follower tries again.
+        Sql.execute(
+                connection,
+                "BEGIN; SET LOCAL lock_timeout = '200ms'; ALTER TABLE " + table.formatName() + " REPLICA IDENTITY FULL; COMMIT");
     }
 
     void setPublished(SourceTable table, boolean isPublished) throws SQLException {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * The definition of a table of the source. The cluster stores as JSON the one that its own table matches.
  *
  * @param fileNode changes when the table is rewritten or truncated
+ * @param keyColumnNumbers empty for a table without a primary key
+ * @param hasFullIdentity whether the stream has the whole old row of an update or deletion
+ * @param lookupColumnNumber without a primary key, the first column of one of its indexes
  * @param problem why the table cannot be followed, as a predicate of a sentence
  * @param columns in the order of replicated rows, which have no generated columns
  */
@@ -25,9 +28,14 @@ record SourceTable(
         String keyName,
         List<Integer> keyColumnNumbers,
         boolean isPublished,
+        boolean hasFullIdentity,
+        @Nullable Integer lookupColumnNumber,
+        boolean isPartitioned,
+        List<Partition> partitions,
         @Nullable String problem,
         List<Column> columns) {
     static final String STAGING_PREFIX = "lockstep_copy_";
+    static final String LOOKUP_INDEX_PREFIX = "lockstep_lookup_";
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /**
@@ -51,10 +59,17 @@ record SourceTable(
             return Database.quoteIdentifier(name);
         }
 
+        boolean isFloatingPoint() {
+            return castType.startsWith("real") || castType.startsWith("double precision");
+        }
+
         PgOutput.Column toReplicatedColumn() {
             return new PgOutput.Column(name, typeOid, typmod);
         }
     }
+
+    /** {@code name} is qualified and quoted. {@code version} changes with any change of the rows that is not replicated. */
+    record Partition(long oid, String name, String version, boolean storesRows) {}
 
     static SourceTable parseJson(String json) {
         try {
@@ -101,6 +116,21 @@ record SourceTable(
         return columns.stream().filter(column -> column.name.equals(columnName)).findFirst();
     }
 
+    boolean hasKey() {
+        return !keyColumnNumbers.isEmpty();
+    }
+
+    boolean hasPartition(long partitionOid) {
+        return partitions.stream().anyMatch(partition -> partition.oid == partitionOid);
+    }
+
+    /** Returns the column by whose index the rows of a table without a primary key are found. */
+    Optional<Column> findLookupColumn() {
+        return Optional.ofNullable(lookupColumnNumber)
+                .flatMap(this::findColumn)
+                .filter(column -> !column.castType.endsWith("[]"));
+    }
+
     List<Column> listKeyColumns() {
         return keyColumnNumbers.stream()
                 .map(number -> findColumn(number).orElseThrow())
@@ -116,7 +146,16 @@ record SourceTable(
     }
 
     SourceTable withColumns(List<Column> newColumns) {
+        return withParts(partitions, newColumns);
+    }
+
+    SourceTable withPartitions(List<Partition> newPartitions) {
+        return withParts(newPartitions, columns);
+    }
+
+    private SourceTable withParts(List<Partition> newPartitions, List<Column> newColumns) {
         return new SourceTable(
-                oid, schema, name, fileNode, keyName, keyColumnNumbers, isPublished, problem, newColumns);
+                oid, schema, name, fileNode, keyName, keyColumnNumbers, isPublished, hasFullIdentity, lookupColumnNumber,
+                isPartitioned, newPartitions, problem, newColumns);
     }
 }

@@ -39,15 +39,20 @@ final class Sql {
     static <T> List<T> query(Connection connection, RowReader<T> reader, String sql, @Nullable Object... parameters)
             throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
-            bindParameters(statement, parameters);
-            List<T> results = new ArrayList<>();
-            try (ResultSet rows = statement.executeQuery()) {
-                while (rows.next()) {
-                    results.add(reader.readRow(rows));
-                }
-            }
-            return results;
+            return query(statement, reader, parameters);
         }
+    }
+
+    static <T> List<T> query(PreparedStatement statement, RowReader<T> reader, @Nullable Object[] parameters)
+            throws SQLException {
+        bindParameters(statement, parameters);
+        List<T> results = new ArrayList<>();
+        try (ResultSet rows = statement.executeQuery()) {
+            while (rows.next()) {
+                results.add(reader.readRow(rows));
+            }
+        }
+        return results;
     }
 
     static List<String> queryTexts(Connection connection, String sql, @Nullable Object... parameters)
@@ -55,21 +60,17 @@ final class Sql {
         return query(connection, row -> row.getString(1), sql, parameters);
     }
 
-    /** Streams the rows of {@code table} that satisfy {@code condition}. The connection must not be in auto-commit mode. */
-    static void scanTable(Connection connection, SourceTable table, String condition, RowConsumer consumer)
-            throws SQLException {
+    /** Streams the rows of {@code query}. The connection must not be in auto-commit mode. */
+    static void scanRows(Connection connection, String query, RowConsumer consumer) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             statement.setFetchSize(FETCH_ROW_COUNT);
-            try (ResultSet rows = statement.executeQuery(formatSelect(table, condition))) {
+            try (ResultSet rows = statement.executeQuery(query)) {
+                int columnCount = rows.getMetaData().getColumnCount();
                 while (rows.next()) {
-                    consumer.accept(Row.readFrom(rows, table.columns().size()));
+                    consumer.accept(Row.readFrom(rows, columnCount));
                 }
             }
         }
-    }
-
-    static String formatSelect(SourceTable table, String condition) {
-        return "SELECT %s FROM %s WHERE %s".formatted(table.formatColumns(), table.formatName(), condition);
     }
 
     static void bindParameters(PreparedStatement statement, @Nullable Object[] parameters) throws SQLException {

@@ -11,10 +11,12 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -22,7 +24,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyOut;
@@ -34,9 +38,11 @@ final class TableCopier {
     private static final long PAGES_PER_RANGE = 512;
     private static final int MESSAGE_BYTES = 64 << 10;
 
-    private record PageRange(SourceTable table, long firstPage) {
-        String formatCondition() {
-            return "ctid >= '(%d,0)' AND ctid < '(%d,0)'".formatted(firstPage, firstPage + PAGES_PER_RANGE);
+    /** {@code relationName} names the table or one of its partitions. */
+    private record PageRange(SourceTable table, String relationName, long firstPage) {
+        String formatQuery() {
+            return "SELECT %s FROM %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'"
+                    .formatted(table.formatColumns(), relationName, firstPage, firstPage + PAGES_PER_RANGE);
         }
     }
 
@@ -48,6 +54,24 @@ final class TableCopier {
         this.connectionCount = connectionCount;
     }
 
+    /** Makes the stream carry the changes of {@code tables}, which must precede their snapshot. Returns their OIDs. */
+    Set<Long> publishTables(Source source, Collection<SourceTable> tables) throws SQLException {
+        System.out.println("copying " + tables.size() + " tables");
+        for (SourceTable table : tables) {
+            if (!table.hasKey() && !table.hasFullIdentity()) {
+                System.err.println("table " + table.formatName() + " has no primary key, so it gets REPLICA IDENTITY FULL");
+                source.setFullIdentity(table);
+            }
+            source.setPublished(table, true);
+            table.columns().stream()
+                    .filter(column -> column.unsupportedType() != null)
+                    .forEach(column -> System.err.printf(
+                            "column %s of %s has the type %s, and is stored as text%n",
+                            column.formatName(), table.formatName(), column.unsupportedType()));
+        }
+        return tables.stream().map(SourceTable::oid).collect(Collectors.toSet());
+    }
+
     /** Returns the definitions that the tables {@code oids} have at {@code snapshot}. */
     List<SourceTable> copyTables(SourceSnapshot snapshot, Set<Long> oids, Mirror mirror)
             throws SQLException, InterruptedException {
@@ -55,36 +79,60 @@ final class TableCopier {
             List<SourceTable> tables = snapshot.source().fetchTables(reader, 0).stream()
                     .filter(table -> oids.contains(table.oid()) && table.problem() == null)
                     .toList();
-            Queue<PageRange> ranges = new ConcurrentLinkedQueue<>();
+            List<PageRange> ranges = new ArrayList<>();
             for (SourceTable table : tables) {
-                long pageCount = lockAndCountPages(reader, table);
-                for (long page = 0; page < pageCount; page += PAGES_PER_RANGE) {
-                    ranges.add(new PageRange(table, page));
+                ranges.addAll(lockAndListRanges(reader, table, table.oid(), table.formatName()));
+                for (SourceTable.Partition partition : table.partitions()) {
+                    if (partition.storesRows()) {
+                        ranges.addAll(lockAndListRanges(reader, table, partition.oid(), partition.name()));
+                    }
                 }
             }
             List<String> statements = new ArrayList<>(Migrations.planEnums(
                     mirror.fetchCatalog(), snapshot.source().fetchEnums()));
-            tables.forEach(table -> statements.addAll(Migrations.planCreation(table)));
+            tables.forEach(table -> statements.addAll(Migrations.planCreation(table, snapshot.getLsn())));
             mirror.execute("BEGIN; " + String.join(";\n", statements) + "; COMMIT");
-            copyRanges(snapshot, ranges);
+            while (!ranges.isEmpty()) {
+                Set<SourceTable> interruptedTables = ConcurrentHashMap.newKeySet();
+                copyRanges(snapshot, new ConcurrentLinkedQueue<>(ranges), interruptedTables);
+                ranges.removeIf(range -> !interruptedTables.contains(range.table));
+                emptyStagingTables(interruptedTables);
+            }
             return tables;
         }
     }
 
     /** A snapshot does not see the rows of a table that was rewritten after it. The lock prevents that from now on. */
-    private static long lockAndCountPages(Connection reader, SourceTable table) throws SQLException {
-        Sql.execute(reader, "LOCK TABLE " + table.formatName() + " IN ACCESS SHARE MODE");
-        List<Long> counts = Sql.query(reader, row -> row.getLong(1), """
+    private static List<PageRange> lockAndListRanges(Connection reader, SourceTable table, long oid, String relationName)
+            throws SQLException {
+        Sql.execute(reader, "LOCK TABLE " + relationName + " IN ACCESS SHARE MODE");
+        List<Long> pageCounts = Sql.query(reader, row -> row.getLong(1), """
                 SELECT pg_relation_size(oid) / current_setting('block_size')::int FROM pg_class
-                WHERE oid = ?::oid AND oid = ?::regclass AND relfilenode = pg_relation_filenode(oid)""", table.oid(), table.formatName());
-        if (counts.isEmpty()) {
+                WHERE oid = ?::oid AND oid = ?::regclass AND relfilenode = coalesce(pg_relation_filenode(oid), 0)""", oid, relationName);
+        if (pageCounts.isEmpty()) {
             throw new SQLException(
-                    "table " + table.formatName() + " was rewritten as its copy began", SqlState.SERIALIZATION_FAILURE);
+                    "table " + relationName + " was rewritten as its copy began", SqlState.SERIALIZATION_FAILURE);
         }
-        return counts.getFirst();
+        return LongStream.iterate(0, page -> page < pageCounts.getFirst(), page -> page + PAGES_PER_RANGE)
+                .mapToObj(page -> new PageRange(table, relationName, page))
+                .toList();
     }
 
-    private void copyRanges(SourceSnapshot snapshot, Queue<PageRange> ranges)
+    private void emptyStagingTables(Set<SourceTable> tables) throws SQLException, InterruptedException {
+        try (RetryingConnection target = new RetryingConnection(url, 0)) {
+            for (SourceTable table : tables) {
+                target.run(database -> {
+                    database.execute("TRUNCATE " + table.formatStagingName());
+                    return true;
+                });
+            }
+        } catch (IOException e) {
+            throw new SQLException(e);
+        }
+    }
+
+    /** Without a primary key, nothing tells which rows a failed attempt has committed. Such a table is added to {@code interruptedTables}. */
+    private void copyRanges(SourceSnapshot snapshot, Queue<PageRange> ranges, Set<SourceTable> interruptedTables)
             throws SQLException, InterruptedException {
         try (RowProgress progress = new RowProgress("Copying", RowProgress.UNKNOWN_TOTAL);
                 ExecutorService executor = Executors.newFixedThreadPool(connectionCount)) {
@@ -93,7 +141,7 @@ final class TableCopier {
                         try (Connection reader = snapshot.openReader();
                                 RetryingConnection target = new RetryingConnection(url, index)) {
                             for (PageRange range = ranges.poll(); range != null; range = ranges.poll()) {
-                                progress.advance(copyRange(reader, target, range));
+                                progress.advance(copyRange(reader, target, range, interruptedTables));
                             }
                             return true;
                         } finally {
@@ -114,10 +162,16 @@ final class TableCopier {
         }
     }
 
-    private static long copyRange(Connection reader, RetryingConnection target, PageRange range)
+    private static long copyRange(Connection reader, RetryingConnection target, PageRange range, Set<SourceTable> interruptedTables)
             throws IOException, SQLException, InterruptedException {
         AtomicBoolean mayHaveRows = new AtomicBoolean();
         return target.run(database -> {
+            if (mayHaveRows.get() && !range.table.hasKey()) {
+                interruptedTables.add(range.table);
+            }
+            if (interruptedTables.contains(range.table)) {
+                return 0L;
+            }
             try {
                 return mayHaveRows.getAndSet(true)
                         ? upsertRows(reader, database, range)
@@ -140,7 +194,7 @@ final class TableCopier {
                         .formatted(range.table.formatStagingName(), range.table.formatColumns()));
         CopyOut output = reader.unwrap(PGConnection.class)
                 .getCopyAPI()
-                .copyOut("COPY (" + Sql.formatSelect(range.table, range.formatCondition()) + ") TO STDOUT");
+                .copyOut("COPY (" + range.formatQuery() + ") TO STDOUT");
         ByteWriter buffer = new ByteWriter();
         try {
             for (byte[] line = output.readFromCopy(); line != null; line = output.readFromCopy()) {
@@ -164,7 +218,7 @@ final class TableCopier {
     private static long upsertRows(Connection reader, Database database, PageRange range) throws SQLException {
         ChangeWriter writer = new ChangeWriter(database.connection(), SourceTable::formatStagingName);
         AtomicLong rowCount = new AtomicLong();
-        Sql.scanTable(reader, range.table, range.formatCondition(), row -> {
+        Sql.scanRows(reader, range.formatQuery(), row -> {
             writer.addChange(range.table, new PgOutput.Change(range.table.oid(), null, row));
             if (writer.hasSentChanges()) {
                 writer.commit();

@@ -7,6 +7,8 @@ own_relations AS (
     AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
 ),
 columns AS (SELECT a.* FROM pg_attribute a JOIN tables t ON t.oid = a.attrelid WHERE attnum > 0 AND NOT attisdropped),
+-- A partitioned table has become an ordinary one.
+indexes AS NOT MATERIALIZED (SELECT *, regexp_replace(pg_get_indexdef(indexrelid), ' ON ONLY ', ' ON ') AS statement FROM pg_index),
 sequences AS (
   SELECT s.seqrelid, s.seqtypid, a.attrelid, a.attname, a.attidentity,
     format('START %s INCREMENT %s MINVALUE %s MAXVALUE %s CACHE %s', seqstart, seqincrement, seqmin, seqmax, seqcache)
@@ -23,8 +25,8 @@ definitions (step, oid, statement) AS (
   FROM own_relations WHERE relkind IN ('v', 'm')
   UNION ALL
   -- A materialized view has a unique index only for REFRESH CONCURRENTLY.
-  SELECT 2, indexrelid, regexp_replace(pg_get_indexdef(indexrelid), '^CREATE UNIQUE', 'CREATE')
-  FROM pg_index
+  SELECT 2, indexrelid, regexp_replace(statement, '^CREATE UNIQUE', 'CREATE')
+  FROM indexes
   WHERE indisvalid AND NOT indisexclusion AND ((NOT indisunique AND indrelid IN (TABLE tables))
     OR indrelid IN (SELECT oid FROM own_relations WHERE relkind = 'm'))
   UNION ALL
@@ -47,14 +49,14 @@ definitions (step, oid, statement) AS (
       format_type(atttypid, atttypmod), pg_get_expr(adbin, adrelid)) END
   FROM columns JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum
   UNION ALL
-  SELECT 7, indexrelid, pg_get_indexdef(indexrelid)
-  FROM pg_index
+  SELECT 7, indexrelid, statement
+  FROM indexes
   WHERE indisvalid AND indisunique AND indrelid IN (TABLE tables)
     AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = indexrelid AND contype IN ('p', 'u'))
   UNION ALL
   SELECT CASE contype WHEN 'f' THEN 9 ELSE 8 END, oid,
     format('ALTER TABLE %s ADD CONSTRAINT %I %s', conrelid::regclass, conname, pg_get_constraintdef(oid))
-  FROM pg_constraint WHERE contype IN ('c', 'u', 'f', 'x') AND conrelid IN (TABLE tables)
+  FROM pg_constraint WHERE contype IN ('c', 'u', 'f', 'x') AND conparentid = 0 AND conrelid IN (TABLE tables)
   UNION ALL
   -- The columns of a domain have become columns of its base type.
   SELECT DISTINCT 10, t.oid, format('CREATE DOMAIN %s AS %s', t.oid::regtype, format_type(typbasetype, typtypmod))

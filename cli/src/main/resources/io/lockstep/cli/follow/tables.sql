@@ -14,15 +14,28 @@ SELECT json_build_object(
   'keyColumnNumbers', coalesce(k.conkey, '{}'),
   'isPublished', EXISTS (
     SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid WHERE r.prrelid = c.oid AND p.pubname = ?),
+  'hasFullIdentity', c.relreplident = 'f',
+  'lookupColumnNumber', CASE WHEN k.oid IS NULL THEN (
+    SELECT indkey[0] FROM pg_index i JOIN pg_class r ON r.oid = indexrelid JOIN pg_am m ON m.oid = r.relam
+    WHERE indrelid = c.oid AND indkey[0] > 0 AND indpred IS NULL AND amname = 'btree' ORDER BY indisunique DESC, indexrelid LIMIT 1) END,
+  'isPartitioned', c.relkind = 'p',
+  'partitions', '[]'::json,
   'problem', CASE
-    WHEN c.relkind = 'p' THEN 'is partitioned'
-    WHEN EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent)) THEN 'uses inheritance'
+    -- A new partition would lack REPLICA IDENTITY FULL, and the source would refuse its updates.
+    WHEN c.relkind = 'p' AND k.oid IS NULL THEN 'is partitioned and has no primary key'
+    -- The stream would label the key of a partition's old row as the whole row.
+    WHEN c.relkind = 'p' AND c.relreplident <> 'd' THEN 'is partitioned and has a replica identity other than DEFAULT'
+    WHEN c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent)) THEN 'uses inheritance'
     WHEN c.relpersistence = 'u' THEN 'is unlogged'
-    WHEN k.oid IS NULL THEN 'has no primary key'
+    WHEN k.oid IS NULL THEN NULL
     WHEN k.condeferrable THEN 'has a deferrable primary key'
     WHEN c.relreplident NOT IN ('d', 'f') THEN 'has a replica identity other than DEFAULT or FULL'
     WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (k.conkey) AND attgenerated <> '')
       THEN 'has a generated column in its primary key'
+    WHEN c.relkind = 'p' THEN (
+      SELECT 'has the partition ' || min(p.oid::regclass::text) || ', which is foreign, unlogged or has a replica identity other than DEFAULT or FULL'
+      FROM pg_class p WHERE p.relispartition AND pg_partition_root(p.oid) = c.oid
+        AND (p.relkind = 'f' OR p.relpersistence = 'u' OR p.relreplident NOT IN ('d', 'f')))
   END,
   'columns', (
     SELECT coalesce(json_agg(json_build_object(
@@ -35,7 +48,10 @@ SELECT json_build_object(
         ELSE greatest(a.atttypmod, d.typmod) END) ELSE 'text' END,
       'castType', CASE WHEN supported THEN format_type(t.oid, -1) ELSE 'text' END,
       'unsupportedType', CASE WHEN NOT supported THEN format_type(t.oid, -1) END,
-      'missingValue', CASE WHEN a.atthasmissing THEN (a.attmissingval::text::text[])[1] END) ORDER BY a.attnum), '[]')
+      'missingValue', CASE WHEN a.atthasmissing THEN (a.attmissingval::text::text[])[1]
+        WHEN c.relkind = 'p' THEN (
+          SELECT (m.attmissingval::text::text[])[1] FROM pg_class p JOIN pg_attribute m ON m.attrelid = p.oid AND m.attname = a.attname
+          WHERE p.relispartition AND m.atthasmissing AND pg_partition_root(p.oid) = c.oid ORDER BY m.xmin = a.xmin DESC, p.oid LIMIT 1) END) ORDER BY a.attnum), '[]')
     FROM pg_attribute a
     LEFT JOIN (base_types d JOIN pg_type b ON b.oid = d.base_oid AND b.typtype <> 'd') ON d.oid = a.atttypid
     JOIN pg_type t ON t.oid = coalesce(d.base_oid, a.atttypid)

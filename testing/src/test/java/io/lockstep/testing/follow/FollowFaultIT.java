@@ -17,14 +17,17 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Follows, compares and cuts over a source that runs transfers, while the follower, nodes and the source are killed. Each transfer
- * takes the next number, so a reader can tell whether it sees whole transactions, in order and without a gap.
+ * takes the next number, so a reader can tell whether it sees whole transactions, in order and without a gap. The table of transfers
+ * is partitioned, and that of fees has no primary key and equal rows.
  */
 final class FollowFaultIT extends FollowTestBase {
     private static final int ACCOUNT_COUNT = 100_000;
+    private static final int FEE_COUNT = 20_000;
     private static final String TABLE_CHECK = """
             SELECT count(*) = %d AND sum(balance) = 0 AND sum(transfer_count) = 2 * (SELECT last_number FROM counter)
-              AND (SELECT count(*) = coalesce(max(number), 0) AND count(*) = (SELECT last_number FROM counter) FROM transfers),
-              (SELECT last_number FROM counter) FROM accounts""".formatted(ACCOUNT_COUNT);
+              AND (SELECT count(*) = coalesce(max(number), 0) AND count(*) = (SELECT last_number FROM counter) FROM transfers)
+              AND (SELECT count(*) = %d AND sum(amount) = (SELECT coalesce(sum(amount), 0) FROM transfers) FROM fees),
+              (SELECT last_number FROM counter) FROM accounts""".formatted(ACCOUNT_COUNT, FEE_COUNT);
     private static final String VIEW_CHECK =
             "SELECT balance = 0 AND transfer_count = 2 * count AND count = coalesce(max, 0), count FROM account_totals, transfer_totals";
 
@@ -37,10 +40,15 @@ final class FollowFaultIT extends FollowTestBase {
     void readersSeeWholeTransactionsInOrderAcrossCrashes() throws Exception {
         executeInSource("""
                 CREATE TABLE accounts (id int PRIMARY KEY, balance bigint, transfer_count bigint, filler text);
-                CREATE TABLE transfers (number bigint PRIMARY KEY, amount int);
+                CREATE TABLE transfers (number bigint PRIMARY KEY, amount int) PARTITION BY HASH (number);
+                CREATE TABLE even_transfers PARTITION OF transfers FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+                CREATE TABLE odd_transfers PARTITION OF transfers FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+                CREATE TABLE fees (bucket int, amount bigint);
+                CREATE INDEX ON fees (bucket);
+                INSERT INTO fees SELECT g / 2, 0 FROM generate_series(0, %d - 1) g;
                 CREATE TABLE counter (id int PRIMARY KEY, last_number bigint);
                 INSERT INTO counter VALUES (0, 0);
-                INSERT INTO accounts SELECT g, 0, 0, repeat('x', 100) FROM generate_series(1, %d) g""".formatted(ACCOUNT_COUNT));
+                INSERT INTO accounts SELECT g, 0, 0, repeat('x', 100) FROM generate_series(1, %d) g""".formatted(FEE_COUNT, ACCOUNT_COUNT));
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             try {
                 clients.add(executor.submit(this::runTransfers));
@@ -51,6 +59,7 @@ final class FollowFaultIT extends FollowTestBase {
                         "CREATE MATERIALIZED VIEW transfer_totals AS SELECT count(*), max(number) FROM transfers");
                 clients.add(executor.submit(() -> checkReads(VIEW_CHECK)));
                 followWithFaults();
+                recopyWithFaults();
                 assertThat(runFollow("compare").requireSuccess()).contains("equal");
                 runFollow("cutover").requireSuccess();
             } finally {
@@ -104,6 +113,20 @@ final class FollowFaultIT extends FollowTestBase {
         waitForNewTransfers();
     }
 
+    /** PostgreSQL does not replicate the rewrite, so the follower must copy the table again. */
+    private void recopyWithFaults() throws Exception {
+        executeInSource("ALTER TABLE counter ADD noise float8 DEFAULT random()");
+        waitUntil(() -> readFollowerLog().contains("copying 1 tables"));
+        follower.destroyForcibly().waitFor();
+        startFollower();
+        waitForNewTransfers();
+        executeInSource("VACUUM FULL odd_transfers");
+        waitUntil(() -> readFollowerLog().contains("odd_transfers"));
+        cluster.killNode(0);
+        waitForNewTransfers();
+        cluster.startStoppedNodes();
+    }
+
     private void waitForNewTransfers() throws Exception {
         long expectedNumber = acknowledgedNumber.get() + 100;
         waitUntil(() -> {
@@ -136,6 +159,10 @@ final class FollowFaultIT extends FollowTestBase {
                     }
                     queryRows(
                             connection, "INSERT INTO transfers VALUES (%d, %d) RETURNING 1".formatted(number, amount));
+                    queryRows(
+                            connection,
+                            "UPDATE fees SET amount = amount + %d WHERE ctid = (SELECT min(ctid) FROM fees WHERE bucket = %d) RETURNING 1"
+                                    .formatted(amount, random.nextInt(FEE_COUNT / 2)));
                     connection.commit();
                     acknowledgedNumber.set(number);
                     Thread.sleep(2);

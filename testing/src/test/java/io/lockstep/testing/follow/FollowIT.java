@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lockstep.testing.process.Commands;
 import java.nio.file.Files;
 import java.sql.SQLException;
+import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,38 +63,131 @@ final class FollowIT extends FollowTestBase {
                 "BEGIN; ALTER TABLE t DROP b, ALTER a TYPE text; ALTER TABLE t RENAME c TO f; UPDATE t SET a = 'longer' WHERE k = 2; COMMIT");
         assertSameRows("SELECT a, f, * FROM t");
         executeInSource(
-                "BEGIN; ALTER TABLE t ADD g int DEFAULT 9; DROP TABLE old; ALTER TABLE t RENAME TO old; CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (8); CREATE TABLE scratch (k int); COMMIT");
+                "BEGIN; ALTER TABLE t ADD g int DEFAULT 9; DROP TABLE old; ALTER TABLE t RENAME TO old; CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (8); CREATE UNLOGGED TABLE scratch (k int); COMMIT");
         waitForOutput("copying 1 tables");
         executeInSource("INSERT INTO t VALUES (9)");
         // An LSN does not cover DDL, so the new table exists only once the follower reports it.
-        waitUntil(() -> readFollowerLog()
-                        .lines()
-                        .filter(line -> line.startsWith("following"))
-                        .count()
-                == 2);
+        waitForCopies(2);
         executeInSource("INSERT INTO t VALUES (10)");
 
         assertSameRows("TABLE t");
         assertSameRows("TABLE old");
-        assertThat(readFollowerLog()).contains("\"scratch\" has no primary key, so it is not followed");
+        assertThat(readFollowerLog()).contains("\"scratch\" is unlogged, so it is not followed");
+    }
+
+    @Test
+    void followsTablesWithoutPrimaryKey() throws Exception {
+        loadSource();
+        executeInSource(
+                "ALTER TABLE items DROP CONSTRAINT items_pkey; INSERT INTO items TABLE items",
+                "CREATE TABLE links (product_id bigint, taxon_id bigint); CREATE UNIQUE INDEX links_pair ON links (product_id, taxon_id)",
+                "INSERT INTO links SELECT nullif(g / 10, 0), g % 10 FROM generate_series(0, 999) g");
+        startFollower();
+        cluster.execute("CREATE MATERIALIZED VIEW total AS SELECT count(*), sum(taxon_id) FROM links");
+
+        for (String sql : List.of(
+                "UPDATE items SET flag = NOT flag, id = -id WHERE ctid IN (SELECT min(ctid) FROM items GROUP BY id)",
+                "INSERT INTO items TABLE items",
+                "DELETE FROM items WHERE ctid IN (SELECT max(ctid) FROM items GROUP BY id)",
+                "ALTER TABLE items ADD rank int DEFAULT 4; UPDATE items SET rank = 5 WHERE id > 0",
+                "INSERT INTO items (id, ratio) VALUES (7, 1), (7, 2); DELETE FROM links WHERE product_id = 7",
+                "DELETE FROM items WHERE ratio = 2; UPDATE links SET taxon_id = -taxon_id WHERE product_id IS NULL OR product_id = 3",
+                "INSERT INTO links VALUES (7, 1); DELETE FROM links WHERE product_id = 7; INSERT INTO links VALUES (7, 2)")) {
+            executeInSource(sql);
+            assertSameRows("SELECT id, flag, length(body), ratio = 1, ratio = 2 FROM items");
+            assertSameRows("TABLE links");
+        }
+
+        assertThat(queryCluster("TABLE total")).isEqualTo(querySource("SELECT count(*), sum(taxon_id) FROM links"));
+        assertThat(readFollowerLog()).doesNotContain("copied again");
+        runFollow("compare").requireSuccess();
+        cluster.execute("SET lockstep.follower = on", "INSERT INTO links VALUES (7, 2)");
+        assertThat(runFollow("compare").output()).contains("\"links\" differs in the row [7, 2]");
+        follower.destroyForcibly().waitFor();
+        startFollower("--recopy-table", "links");
+        runFollow("cutover").requireSuccess();
+        assertThat(queryCluster("SELECT indexname FROM pg_indexes WHERE tablename = 'links'")).containsExactly("links_pair");
+        assertThat(queryCluster("TABLE total")).isEqualTo(querySource("SELECT count(*), sum(taxon_id) FROM links"));
+    }
+
+    @Test
+    void followsAPartitionedTableAsOneTable() throws Exception {
+        executeInSource("""
+                CREATE TABLE events (id int, month int, note text, PRIMARY KEY (id, month)) PARTITION BY LIST (month);
+                CREATE INDEX events_by_note ON events (note);
+                CREATE TABLE january PARTITION OF events FOR VALUES IN (1) PARTITION BY HASH (id);
+                CREATE TABLE january_even PARTITION OF january FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+                CREATE TABLE january_odd PARTITION OF january FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+                CREATE TABLE february (note text, month int NOT NULL, id int NOT NULL);
+                ALTER TABLE events ATTACH PARTITION february FOR VALUES IN (2);
+                INSERT INTO events SELECT g, 1 + g % 2, 'n' || g FROM generate_series(1, 100) g""");
+        startFollower();
+        cluster.execute("CREATE MATERIALIZED VIEW counts AS SELECT month, count(*) FROM events GROUP BY month");
+
+        executeInSource(
+                "UPDATE events SET month = 3 - month WHERE id < 10; UPDATE february SET note = 'x' WHERE id > 90",
+                "ALTER TABLE events ADD rank int DEFAULT 4; DELETE FROM events WHERE id = 50",
+                "CREATE TABLE march PARTITION OF events FOR VALUES IN (3)");
+        assertSameRows("TABLE events");
+        executeInSource("INSERT INTO events VALUES (1, 3)");
+        assertSameRows("TABLE events");
+        assertThat(readFollowerLog()).doesNotContain("copied again");
+
+        executeInSource("TRUNCATE february; INSERT INTO events VALUES (2, 3)");
+        assertSameRows("TABLE events");
+        follower.destroyForcibly().waitFor();
+        executeInSource(
+                "CREATE TABLE april PARTITION OF events FOR VALUES IN (4); INSERT INTO events VALUES (1, 4)", "DROP TABLE april");
+        startFollower();
+        assertSameRows("TABLE events");
+
+        assertThat(queryCluster("TABLE counts")).containsExactlyInAnyOrderElementsOf(querySource("SELECT month, count(*) FROM events GROUP BY month"));
+        runFollow("compare").requireSuccess();
+        runFollow("cutover").requireSuccess();
+        assertFails(() -> executeInSource("DELETE FROM january_odd"), "25006");
+        assertThat(queryCluster("SELECT indexname FROM pg_indexes")).contains("events_by_note");
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            ALTER TABLE t ADD r float8 DEFAULT random() | volatile default
+            ALTER TABLE t ADD r int DEFAULT random() * 1000 | volatile default
             ALTER TABLE t ALTER v TYPE numeric USING v * 100 | rewritten with a change of its column
             ALTER TABLE t DROP v, ADD v numeric | replaced or changed twice
-            UPDATE t SET v = 'NaN' | NaN
+            TRUNCATE t; ALTER TABLE t ADD r int | volatile default
             """)
-    void stopsBeforeAWrongRowAndResumesWithANewCopy(String change, String expectedMessage) throws Exception {
+    void copiesATableAgainAndKeepsItsViews(String change, String expectedMessage) throws Exception {
+        executeInSource("CREATE TABLE t (k int PRIMARY KEY, v numeric); INSERT INTO t VALUES (1, 1); CREATE TABLE u (k int PRIMARY KEY)");
+        startFollower();
+        cluster.execute("CREATE MATERIALIZED VIEW matches AS SELECT k FROM t JOIN u USING (k)");
+
+        executeInSource("BEGIN; " + change + "; INSERT INTO t (k, v) VALUES (2, 2); INSERT INTO u VALUES (2); COMMIT");
+
+        assertSameRows("TABLE t");
+        assertThat(queryCluster("TABLE matches")).containsExactly("2");
+        assertThat(readFollowerLog()).contains("\"t\"", expectedMessage);
+    }
+
+    @Test
+    void stopsBeforeAWrongRowAndResumesWithANewCopy() throws Exception {
         executeInSource("CREATE TABLE t (k int PRIMARY KEY, v numeric); INSERT INTO t VALUES (1, 1)");
         startFollower();
+        cluster.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(v) FROM t");
 
-        executeInSource("BEGIN; " + change + "; INSERT INTO t (k, v) VALUES (2, 2); COMMIT");
-
-        assertThat(waitForExit(2)).contains("\"t\"", expectedMessage);
+        executeInSource("BEGIN; UPDATE t SET v = 'NaN'; INSERT INTO t VALUES (2, 2); COMMIT");
+        assertThat(waitForExit(2)).contains("\"t\"", "NaN", "--recopy-table");
         assertThat(queryCluster("TABLE t")).containsExactly("1|1");
         executeInSource("UPDATE t SET v = 3 WHERE v = 'NaN'");
+        startFollower("--recopy-table", "t");
+        assertThat(queryCluster("TABLE total")).containsExactly("5");
+
+        executeInSource("BEGIN; ALTER TABLE t ALTER v TYPE text; INSERT INTO t VALUES (3, 'three'); COMMIT");
+        assertThat(waitForExit(2)).contains("total", "DROP TABLE \"public\".\"t\" CASCADE");
+        assertThat(queryCluster("TABLE t")).containsExactlyInAnyOrder("1|3", "2|2");
+        cluster.execute("DROP MATERIALIZED VIEW total");
+        startFollower();
+        assertSameRows("TABLE t");
+
+        follower.destroyForcibly().waitFor();
         cluster.execute("ALTER TABLE t SET (followed = false); DROP TABLE t CASCADE");
         startFollower();
         waitForOutput("following 1 tables");
@@ -101,10 +195,10 @@ final class FollowIT extends FollowTestBase {
     }
 
     @Test
-    void refusesATableWithoutKeyAndASlotThatHasMoved() throws Exception {
-        executeInSource("CREATE TABLE t (k int PRIMARY KEY); CREATE TABLE log (line text)");
+    void refusesAnUnloggedTableAndASlotThatHasMoved() throws Exception {
+        executeInSource("CREATE TABLE t (k int PRIMARY KEY); CREATE UNLOGGED TABLE log (line text)");
         launchFollower();
-        assertThat(waitForExit(2)).contains("\"log\" has no primary key", "--exclude-table");
+        assertThat(waitForExit(2)).contains("\"log\" is unlogged", "--exclude-table");
         startFollower("--exclude-table", "log");
         follower.destroyForcibly().waitFor();
 

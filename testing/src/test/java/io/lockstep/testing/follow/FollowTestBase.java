@@ -77,6 +77,11 @@ abstract class FollowTestBase {
         waitUntil(() -> readFollowerLog().lines().anyMatch(line -> line.startsWith(linePrefix)));
     }
 
+    /** Waits until the follower has started or resumed following {@code expectedCount} times, which it does after each copy. */
+    void waitForCopies(int expectedCount) throws Exception {
+        waitUntil(() -> readFollowerLog().lines().filter(line -> line.startsWith("following")).count() >= expectedCount);
+    }
+
     /** Fails at once if the follower has ended. */
     void waitUntil(Callable<Boolean> condition) throws Exception {
         Stopwatch stopwatch = Stopwatch.createStarted();
