@@ -92,6 +92,8 @@ print(list(LogEntry.objects.order_by("id").values_list("object_repr", "action_fl
 print(Session.objects.count(), User.objects.get(username="root").delete()[0])
 print(list(User.objects.order_by("username").values_list("username", "groups__name")))
 call_command("clearsessions")
+call_command("flush", interactive=False)
+print(User.objects.create(username="first").pk, User.objects.count())
 
 for name in reversed(APP_NAMES):
     if name != "messages":

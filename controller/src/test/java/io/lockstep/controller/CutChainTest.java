@@ -150,7 +150,7 @@ class CutChainTest {
     void isolatedLeaderDoesNotReportSequenceCallCounts() {
         ControllerCluster cluster = new ControllerCluster(1, 3);
         cluster.awaitValue(cluster.startChange(new CatalogChange.CreateSequence(
-                new Sequence(0, "s", SqlType.BIGINT, 1, 1, 1, Long.MAX_VALUE, 0, 0, 1))));
+                new Sequence(0, "s", SqlType.BIGINT, 1, 1, 1, Long.MAX_VALUE, 0, 0, 1, 0))));
         int leaderId = cluster.getLeaderId();
         List<Integer> followerIds = List.of((leaderId + 1) % 3, (leaderId + 2) % 3);
         cluster.simulation.network().partition(List.of(leaderId), followerIds);
@@ -172,7 +172,7 @@ class CutChainTest {
         ControllerCluster cluster = new ControllerCluster(seed, 4);
         Simulation simulation = cluster.simulation;
         cluster.awaitValue(cluster.startChange(new CatalogChange.CreateSequence(
-                new Sequence(0, "s", SqlType.BIGINT, 1, 1, 1, Long.MAX_VALUE, 0, 0, 1))));
+                new Sequence(0, "s", SqlType.BIGINT, 1, 1, 1, Long.MAX_VALUE, 0, 0, 1, 0))));
         simulation
                 .network()
                 .setConditions(new NetworkConditions(Duration.ofMillis(2), 0.03, 0.05, 0.05, Duration.ofMillis(300)));

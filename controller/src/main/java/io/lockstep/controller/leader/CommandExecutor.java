@@ -80,9 +80,9 @@ final class CommandExecutor {
 
     private long computeValue(int nodeId, ControllerCommand command) {
         return switch (command) {
-            case ControllerCommand.AllocateSequenceRange(int sequenceId, int count) ->
+            case ControllerCommand.AllocateSequenceRange(int counterId, int count) ->
                 uncommitted.allocateRange(
-                        uncommitted.metadata().catalog().getSequence(sequenceId).id(), Long.MIN_VALUE, count);
+                        uncommitted.metadata().catalog().getSequenceByCounter(counterId).getCounterId(), Long.MIN_VALUE, count);
             case ControllerCommand.TryLock(long sessionId, String key, boolean shared) ->
                 sessions.tryLock(new AdvisoryLock(sessions.identifySession(nodeId, sessionId), key, shared)) ? 1 : 0;
             case ControllerCommand.OpenChangeFeed(long sessionId, List<Integer> relationIds, long startCut) ->
@@ -99,9 +99,9 @@ final class CommandExecutor {
             case ControllerCommand.Cancel(UUID requestId) -> builds.cancel(requestId);
             case ControllerCommand.AlterSystem(String name, String value) ->
                 SystemAlteration.apply(uncommitted.metadata(), name, value);
-            case ControllerCommand.SetSequenceCallCount(int sequenceId, long callCount) ->
+            case ControllerCommand.SetSequenceCallCount(int counterId, long callCount) ->
                 setCallCount(
-                        uncommitted.metadata().catalog().getSequence(sequenceId).id(), callCount);
+                        uncommitted.metadata().catalog().getSequenceByCounter(counterId).getCounterId(), callCount);
             case ControllerCommand.Unlock(long sessionId, String key, boolean shared) ->
                 uncommitted.remove(new AdvisoryLock(sessions.identifySession(nodeId, sessionId), key, shared));
             case ControllerCommand.CloseChangeFeed(long sessionId, long dataflowId, boolean hasCompletedCut) ->
@@ -119,11 +119,11 @@ final class CommandExecutor {
         }
     }
 
-    private void setCallCount(int sequenceId, long callCount) {
-        ControllerRecord.Counter counter = uncommitted.recordStore().find(ControllerRecord.Counter.class, sequenceId);
+    private void setCallCount(int counterId, long callCount) {
+        ControllerRecord.Counter counter = uncommitted.recordStore().find(ControllerRecord.Counter.class, counterId);
         if (callCount < (counter == null ? 0 : counter.nextValue())) {
             var _ = uncommitted.allocateRange(ControllerRecord.Counter.SEQUENCE_RESETS, 0, 1);
         }
-        uncommitted.put(new ControllerRecord.Counter(sequenceId, callCount));
+        uncommitted.put(new ControllerRecord.Counter(counterId, callCount));
     }
 }

@@ -51,7 +51,7 @@ final class SequenceCheckpoints {
 
     /** Returns whether {@code counter} has been reset, or has advanced far enough to be sent. */
     private boolean updateCallCount(ControllerRecord.Counter counter) {
-        Sequence sequence = committed.metadata().catalog().findSequence(counter.key());
+        Sequence sequence = committed.metadata().catalog().findSequenceByCounter(counter.key());
         long sentCount = callCountsBySequenceId.getOrDefault(counter.key(), 0L);
         if (sequence == null) {
             return false;

@@ -47,7 +47,7 @@ final class StatusQueries {
             return new ControllerMessage.SequenceCallCounts(
                     sequenceIds.stream()
                             .map(id -> (catalog.findSequence(id) == null ? restored : catalog).getSequence(id))
-                            .mapToLong(sequence -> getCounterValue(sequence.id()))
+                            .mapToLong(sequence -> getCounterValue(sequence.getCounterId()))
                             .toArray(),
                     getCounterValue(ControllerRecord.Counter.SEQUENCE_RESETS));
         } catch (SqlException e) {

@@ -64,7 +64,7 @@ public final class HistoryRestart {
         counters.add(advanceCounter(state, survivors, ControllerRecord.Counter.DATAFLOW_IDS, Long.MAX_VALUE));
         catalog.listRetained(Catalog::sequences)
                 .forEach(sequence ->
-                        counters.add(advanceCounter(state, survivors, sequence.id(), sequence.countValues())));
+                        counters.add(advanceCounter(state, survivors, sequence.getCounterId(), sequence.countValues())));
         return new ControllerEntry.RestartHistory(metadata, counters);
     }
 

@@ -134,7 +134,7 @@ public sealed interface ControllerRecord {
         }
     }
 
-    /** The next unused value of the sequence with id {@code key}, or of {@link #DATAFLOW_IDS}. */
+    /** The next unused value of the sequence with the counter id {@code key}, or of {@link #DATAFLOW_IDS}. */
     record Counter(Integer key, long nextValue) implements ControllerRecord {
         public static final int DATAFLOW_IDS = 0;
 

@@ -26,25 +26,25 @@ public final class SequenceCache {
     private final LruCache<Integer, Range> ranges = new LruCache<>(MAX_SEQUENCE_COUNT);
 
     /** Returns an unused argument for {@link Sequence#getValue}, or -1 if a range must be reserved first. */
-    public synchronized long takeCallCount(int sequenceId, long nowNanos) {
-        Range range = ranges.get(sequenceId);
+    public synchronized long takeCallCount(int counterId, long nowNanos) {
+        Range range = ranges.get(counterId);
         if (range != null && nowNanos - range.requestNanos > RANGE_LIFETIME_NANOS) {
-            ranges.remove(sequenceId);
+            ranges.remove(counterId);
         } else if (range != null && range.next < range.end) {
             return range.next++;
         }
         return -1;
     }
 
-    public synchronized int chooseRangeSize(int sequenceId) {
-        Range range = ranges.get(sequenceId);
+    public synchronized int chooseRangeSize(int counterId) {
+        Range range = ranges.get(counterId);
         return range == null ? 1 : Math.clamp(range.recentUseCount / VALUES_PER_PREFETCHED_VALUE, 1, MAX_RANGE_SIZE);
     }
 
     /** Stores a range whose value {@code first} the caller uses itself. */
-    public synchronized void addRange(int sequenceId, long first, int size, long requestNanos) {
+    public synchronized void addRange(int counterId, long first, int size, long requestNanos) {
 
-        Range range = ranges.computeIfAbsent(sequenceId, _ -> new Range());
+        Range range = ranges.computeIfAbsent(counterId, _ -> new Range());
         range.recentUseCount += size;
         // Replies may arrive out of order, and a session's values must increase.
         if (first >= range.end) {

@@ -138,10 +138,10 @@ final class SideEffectFunctions {
         Catalog catalog = session.lane().cluster().metadata().catalog();
         return action.apply(sequence).exceptionallyCompose(failure -> {
             if (!Futures.hasSqlState(failure, SqlState.UNDEFINED_TABLE)
-                    || catalog.findSequence(sequence.id()) == null) {
+                    || catalog.findSequenceByCounter(sequence.getCounterId()) == null) {
                 return LoopFuture.failedFuture(failure);
             }
-            // The controller has a newer catalog, whose drop may still be rolled back.
+            // The controller has a newer catalog, whose drop or restart may still be rolled back.
             return session.awaitCatalogAfter(catalog.version()).thenCompose(newer -> {
                 if (newer.findSequence(sequence.id()) == null && findSequenceConflict(session, arguments) == null) {
                     throw new SqlException(ShardResult.STALE_PLAN);
@@ -156,15 +156,15 @@ final class SideEffectFunctions {
                 ? session.sequenceValues().getRequestRanges()
                 : session.lane().resources().sequences();
         long nowNanos = session.lane().loop().nowNanos();
-        long callCount = cache.takeCallCount(sequence.id(), nowNanos);
+        long callCount = cache.takeCallCount(sequence.getCounterId(), nowNanos);
         if (callCount >= 0) {
             return LoopFuture.completedFuture(recordValue(session, sequence, sequence.getValue(callCount)));
         }
-        int rangeSize = cache.chooseRangeSize(sequence.id());
+        int rangeSize = cache.chooseRangeSize(sequence.getCounterId());
         return session.cancellation()
-                .startOperation(() -> session.lane().controller().allocateSequenceRange(sequence.id(), rangeSize))
+                .startOperation(() -> session.lane().controller().allocateSequenceRange(sequence.getCounterId(), rangeSize))
                 .thenApply(first -> {
-                    cache.addRange(sequence.id(), first, rangeSize, nowNanos);
+                    cache.addRange(sequence.getCounterId(), first, rangeSize, nowNanos);
                     return recordValue(session, sequence, sequence.getValue(first));
                 });
     }
@@ -187,7 +187,7 @@ final class SideEffectFunctions {
         return publishSequence(session, sequence)
                 .thenCompose(_ -> session.cancellation()
                         .startOperation(
-                                () -> session.lane().controller().setSequenceCallCount(sequence.id(), callCount)))
+                                () -> session.lane().controller().setSequenceCallCount(sequence.getCounterId(), callCount)))
                 .thenRun(session.sequenceValues()::discardRequestRanges)
                 .thenCompose(
                         _ -> sequence.isOrdered() ? LoopFuture.DONE : session.sleep(SequenceCache.RANGE_LIFETIME_NANOS))
@@ -223,10 +223,11 @@ final class SideEffectFunctions {
         return LoopFuture.completedFuture(value);
     }
 
-    /** Publishes {@code sequence} if the current transaction block has created it. */
+    /** Publishes {@code sequence} if the current transaction block has created or restarted it. */
     private static LoopFuture<Void> publishSequence(Session session, Sequence sequence) {
         session.schema().checkNotRenamed(sequence.id());
-        return session.schema().isUnpublished(sequence.id())
+        return session.schema().hasUnpublishedChanges()
+ && session.schema().getChanges().getBaseCatalog().findSequenceByCounter(sequence.getCounterId()) == null
                 ? session.schema().getChanges().publishProvisionally()
                 : LoopFuture.DONE;
     }

@@ -91,16 +91,16 @@ public final class ControllerClient {
     }
 
     /** Reserves {@code count} consecutive arguments for {@code Sequence.getValue}, and returns the first. A timeout gives 57P03, because a range that nobody received is only a gap. */
-    public LoopFuture<Long> allocateSequenceRange(int sequenceId, int count) {
-        return execute(new ControllerCommand.AllocateSequenceRange(sequenceId, count))
+    public LoopFuture<Long> allocateSequenceRange(int counterId, int count) {
+        return execute(new ControllerCommand.AllocateSequenceRange(counterId, count))
                 .exceptionallyCompose(failure -> isOutcomeEvicted(failure)
-                        ? allocateSequenceRange(sequenceId, count)
+                        ? allocateSequenceRange(counterId, count)
                         : LoopFuture.failedFuture(failure));
     }
 
     /** Sets where the next range of a sequence starts, as {@code setval} does. */
-    public LoopFuture<Void> setSequenceCallCount(int sequenceId, long callCount) {
-        return executeWithoutResult(new ControllerCommand.SetSequenceCallCount(sequenceId, callCount));
+    public LoopFuture<Void> setSequenceCallCount(int counterId, long callCount) {
+        return executeWithoutResult(new ControllerCommand.SetSequenceCallCount(counterId, callCount));
     }
 
     /**

@@ -19,9 +19,9 @@ public sealed interface ControllerCommand {
 
     record AlterSystem(String name, String value) implements ControllerCommand {}
 
-    record AllocateSequenceRange(int sequenceId, int count) implements ControllerCommand {}
+    record AllocateSequenceRange(int counterId, int count) implements ControllerCommand {}
 
-    record SetSequenceCallCount(int sequenceId, long callCount) implements ControllerCommand {}
+    record SetSequenceCallCount(int counterId, long callCount) implements ControllerCommand {}
 
     record TryLock(long sessionId, String key, boolean shared) implements ControllerCommand {}
 

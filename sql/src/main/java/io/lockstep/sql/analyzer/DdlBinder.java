@@ -299,7 +299,8 @@ final class DdlBinder {
                 maxValue,
                 CatalogObject.UNASSIGNED_ID,
                 ownerColumn,
-                options.cacheSize());
+                options.cacheSize(),
+                /* restartCounterId= */ 0);
     }
 
     /** Returns a name such as {@code orders_status_idx}, with a number appended if that one is taken. */

@@ -144,10 +144,15 @@ final class DropBinder {
                 }
             }
         }
-        return createCommand(tableIds.stream()
-                .flatMap(id ->
-                        prependRevisionCheck(id, new CatalogChange.TruncateTable(id, CatalogObject.UNASSIGNED_ID)))
-                .toList());
+        List<CatalogChange> changes = new ArrayList<>();
+        for (int id : tableIds) {
+            prependRevisionCheck(id, new CatalogChange.TruncateTable(id, CatalogObject.UNASSIGNED_ID)).forEach(changes::add);
+            if (truncate.restartsIdentity()) {
+                catalog.listDependents(id, Sequence.class)
+                        .forEach(sequence -> changes.add(new CatalogChange.RestartSequence(sequence.id())));
+            }
+        }
+        return createCommand(changes);
     }
 
     /**

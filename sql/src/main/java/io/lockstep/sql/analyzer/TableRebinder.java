@@ -245,7 +245,7 @@ final class TableRebinder {
         List<CatalogObject> relations = new ArrayList<>();
         source.relationNamesById()
                 .forEach((id, name) ->
-                        relations.add(new Sequence(id, name, SqlType.BIGINT, 1, 1, 1, Long.MAX_VALUE, 0, 0, 1)));
+                        relations.add(new Sequence(id, name, SqlType.BIGINT, 1, 1, 1, Long.MAX_VALUE, 0, 0, 1, 0)));
         return catalog.withDefinitions(relations);
     }
 }

@@ -439,6 +439,18 @@ public final class Catalog implements EncodedAs<Catalog.Contents>, BindingRules 
         return List.copyOf(found.values());
     }
 
+    public @Nullable Sequence findSequenceByCounter(int counterId) {
+        Sequence sequence = findSequence(counterId);
+        return (sequence == null ? sequences().stream() : Stream.of(sequence))
+                .filter(candidate -> candidate.getCounterId() == counterId)
+                .findFirst()
+                .orElse(null);
+    }
+
+    public Sequence getSequenceByCounter(int counterId) {
+        return requireFound(findSequenceByCounter(counterId), counterId);
+    }
+
     public @Nullable Sequence findOwnedSequence(int tableId, int column) {
         return listDependents(tableId, Sequence.class).stream()
                 .filter(sequence -> sequence.ownerColumn() == column)

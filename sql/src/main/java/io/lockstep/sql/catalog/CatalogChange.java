@@ -33,6 +33,9 @@ public sealed interface CatalogChange {
     /** Replaces the definition of a sequence, which keeps its counter. */
     record ReplaceSequence(Sequence sequence) implements CatalogChange {}
 
+    /** Gives a sequence an unused counter. */
+    record RestartSequence(int sequenceId) implements CatalogChange {}
+
     record CreateSchema(String schemaName) implements CatalogChange {}
 
     /** Fails if the schema has been dropped, which would leave the other changes of a batch to create objects in {@code public}. */

@@ -55,9 +55,12 @@ final class CatalogEditor {
             case CatalogChange.CreateIndex(Index index) -> put(index.withIds(assignId(index.id()), index.relationId()));
             case CatalogChange.CreateSequence(Sequence sequence) ->
                 put(sequence.withIdentity(nextId++, sequence.name(), 0));
-            case CatalogChange.ReplaceSequence(Sequence sequence) ->
-                put(sequence.withIdentity(
-                        sequence.id(), get(Sequence.class, sequence.id()).name(), sequence.ownerTableId()));
+            case CatalogChange.ReplaceSequence(Sequence sequence) -> {
+                Sequence current = get(Sequence.class, sequence.id());
+                put(sequence.withIdentity(sequence.id(), current.name(), sequence.ownerTableId())
+                        .withCounter(current.restartCounterId()));
+            }
+            case CatalogChange.RestartSequence(int id) -> put(get(Sequence.class, id).withCounter(nextId++));
             case CatalogChange.CreateSchema(String name) ->
                 createSchema(new Declaration.Schema(nextId++, Declaration.Schema.createPrefix(name)));
             case CatalogChange.RequireSchema(String name) -> new Namespace(build(0), List.of()).checkSchema(name);

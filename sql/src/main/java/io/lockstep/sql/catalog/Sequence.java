@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ownerTableId the table with whose column {@code ownerColumn} this sequence is dropped, or 0
  * @param cacheSize the option CACHE, or 0 for a sequence of an earlier release
+ * @param restartCounterId the counter that the last restart has given it, or 0. A rollback returns to the previous counter
  */
 public record Sequence(
         int id,
@@ -23,20 +24,30 @@ public record Sequence(
         long maxValue,
         int ownerTableId,
         int ownerColumn,
-        long cacheSize)
+        long cacheSize,
+        int restartCounterId)
         implements CatalogObject {
     /** Returns whether a value is later than all that were returned before its request began. Otherwise nodes reserve ranges. */
     public boolean isOrdered() {
         return cacheSize == 1;
     }
 
+    /** Returns the key under which the controller counts the generated values. */
+    public int getCounterId() {
+        return restartCounterId == 0 ? id : restartCounterId;
+    }
+
+    Sequence withCounter(int counterId) {
+        return new Sequence(id, name, type, start, increment, minValue, maxValue, ownerTableId, ownerColumn, cacheSize, counterId);
+    }
+
     public Sequence withOwner(int tableId, int column) {
-        return new Sequence(id, name, type, start, increment, minValue, maxValue, tableId, column, cacheSize);
+        return new Sequence(id, name, type, start, increment, minValue, maxValue, tableId, column, cacheSize, restartCounterId);
     }
 
     public Sequence withCacheSize(long newCacheSize) {
         return new Sequence(
-                id, name, type, start, increment, minValue, maxValue, ownerTableId, ownerColumn, newCacheSize);
+                id, name, type, start, increment, minValue, maxValue, ownerTableId, ownerColumn, newCacheSize, restartCounterId);
     }
 
     /** Returns the value that the sequence generates after {@code callCount} earlier values. */
@@ -113,11 +124,11 @@ public record Sequence(
         long newMinValue = minValue == ~getTypeMaximum(type) ? ~getTypeMaximum(newType) : minValue;
         long newMaxValue = maxValue == getTypeMaximum(type) ? getTypeMaximum(newType) : maxValue;
         return new Sequence(
-                id, name, newType, start, increment, newMinValue, newMaxValue, ownerTableId, ownerColumn, cacheSize);
+                id, name, newType, start, increment, newMinValue, newMaxValue, ownerTableId, ownerColumn, cacheSize, restartCounterId);
     }
 
     Sequence withIdentity(int newId, String newName, int newOwnerTableId) {
         return new Sequence(
-                newId, newName, type, start, increment, minValue, maxValue, newOwnerTableId, ownerColumn, cacheSize);
+                newId, newName, type, start, increment, minValue, maxValue, newOwnerTableId, ownerColumn, cacheSize, restartCounterId);
     }
 }

@@ -240,9 +240,8 @@ final class DdlParser {
     private Statement parseTruncate() {
         tokens.accept("table");
         List<RelationName> names = tokens.readList(FromConverter::parseRelation);
-        tokens.rejectUnsupported("restart", "identity");
-        tokens.accept("continue", "identity");
-        return new Statement.Definition("TRUNCATE TABLE", new DdlSyntax.Truncate(names, parseIsCascade(tokens)));
+        boolean restartsIdentity = !tokens.accept("continue", "identity") && tokens.accept("restart", "identity");
+        return new Statement.Definition("TRUNCATE TABLE", new DdlSyntax.Truncate(names, restartsIdentity, parseIsCascade(tokens)));
     }
 
     private Statement parseRefresh() {

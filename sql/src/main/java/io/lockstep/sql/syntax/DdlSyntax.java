@@ -74,7 +74,7 @@ public sealed interface DdlSyntax {
     record SetOwner(
             ObjectName object, boolean ifExists, @Nullable String owner) implements OnDeclaration {}
 
-    record Truncate(List<RelationName> names, boolean isCascade) implements DdlSyntax {}
+    record Truncate(List<RelationName> names, boolean restartsIdentity, boolean isCascade) implements DdlSyntax {}
 
     record RefreshView(RelationName name) implements DdlSyntax {}
 
