@@ -17,11 +17,15 @@ import io.lockstep.sql.syntax.RelationName;
 import io.lockstep.sql.syntax.Term;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Binds the statements on schemas, enums, comments and owners. */
+/** Binds the statements on schemas, enums, extensions, comments and owners. */
 final class DeclarationBinder {
     private static final int MAX_COMMENT_LENGTH = 8192;
+
+    /** The first is built in. Every PostgreSQL database has the second, so dumps and Rails name it even if no function uses it. */
+    private static final Set<String> ACCEPTED_EXTENSIONS = Set.of("pg_stat_statements", "plpgsql");
 
     private final Analysis analysis;
     private final Catalog catalog;
@@ -49,6 +53,12 @@ final class DeclarationBinder {
             }
             case DdlSyntax.DropDeclarations drop -> bindDrop(drop);
             case DdlSyntax.SetComment comment -> bindComment(comment);
+            case DdlSyntax.RequireExtension(String name) -> {
+                if (!ACCEPTED_EXTENSIONS.contains(name)) {
+                    throw SqlException.unsupported("extension \"" + name + "\"");
+                }
+                yield DdlBinder.createSkip("extension \"" + name + "\" needs no installation");
+            }
             case DdlSyntax.SetOwner set -> {
                 if (set.ifExists() && findObject(set.object()) == null) {
                     yield DdlBinder.createSkip("relation \"" + set.object().name() + "\" does not exist");

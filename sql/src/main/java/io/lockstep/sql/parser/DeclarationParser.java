@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** Parses the statements on schemas, enums, comments and owners. */
+/** Parses the statements on schemas, enums, extensions, comments and owners. */
 final class DeclarationParser {
     private DeclarationParser() {}
 
@@ -37,8 +37,28 @@ final class DeclarationParser {
                 });
     }
 
+    static Statement parseExtension(TokenCursor tokens) {
+        if (!tokens.accept("create", "extension")) {
+            throw tokens.createUnsupportedError("altering or dropping an extension");
+        }
+        tokens.accept("if", "not", "exists");
+        DdlSyntax extension = new DdlSyntax.RequireExtension(tokens.readName());
+        tokens.accept("with");
+        if (tokens.accept("schema") || tokens.accept("version")) {
+            var _ = tokens.readToken();
+        }
+        tokens.accept("cascade");
+        return new Statement.Definition("CREATE EXTENSION", extension);
+    }
+
     static Statement parseComment(TokenCursor tokens) {
         tokens.expect("comment", "on");
+        if (tokens.accept("extension")) {
+            DdlSyntax extension = new DdlSyntax.RequireExtension(tokens.readName());
+            tokens.expect("is");
+            var _ = tokens.readToken();
+            return new Statement.Definition("COMMENT", extension);
+        }
         String column = null;
         ObjectName object;
         if (tokens.accept("column")) {

@@ -51,6 +51,7 @@ public final class SqlParser {
             case "create", "alter", "drop" ->
                 switch (tokens.peek(1).getSymbol()) {
                     case "user", "role" -> UserStatementParser.parse(tokens);
+                    case "extension" -> DeclarationParser.parseExtension(tokens);
                     case "schema", "type" -> DeclarationParser.parse(tokens);
                     default -> DdlParser.parse(tokens);
                 };

@@ -74,6 +74,9 @@ public sealed interface DdlSyntax {
     record SetOwner(
             ObjectName object, boolean ifExists, @Nullable String owner) implements OnDeclaration {}
 
+    /** CREATE EXTENSION, or a comment on one. */
+    record RequireExtension(String name) implements OnDeclaration {}
+
     record Truncate(List<RelationName> names, boolean restartsIdentity, boolean isCascade) implements DdlSyntax {}
 
     record RefreshView(RelationName name) implements DdlSyntax {}

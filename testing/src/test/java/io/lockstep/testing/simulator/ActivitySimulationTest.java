@@ -57,6 +57,19 @@ final class ActivitySimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void acceptsTheExtensionsThatADumpNamesWithoutNeedingThem() {
+        ScriptedSession session = openSession(0);
+
+        session.execute(
+                "CREATE EXTENSION IF NOT EXISTS pg_stat_statements WITH SCHEMA public",
+                "COMMENT ON EXTENSION pg_stat_statements IS 'statistics'",
+                "CREATE EXTENSION IF NOT EXISTS \"plpgsql\"");
+
+        assertThat(session.query("CREATE EXTENSION postgis")).isEqualTo("ERROR 0A000");
+        assertThat(session.query("DROP EXTENSION pg_stat_statements")).isEqualTo("ERROR 0A000");
+    }
+
+    @Test
     void estimatesTheSizesOfTablesAndIndexes() {
         operator.execute(
                 "CREATE TABLE notes (id int PRIMARY KEY, body text)",
