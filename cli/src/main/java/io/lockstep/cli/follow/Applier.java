@@ -67,7 +67,9 @@ final class Applier {
                 commitBatch();
             }
         } catch (SQLException e) {
-            throw e instanceof CannotFollowException || e instanceof StaleTableException || RetryingConnection.isTransient(e)
+            throw e instanceof CannotFollowException
+                            || e instanceof StaleTableException
+                            || RetryingConnection.isTransient(e)
                     ? e
                     : explainFailure(e);
         }
@@ -163,7 +165,10 @@ final class Applier {
     /** The source's catalog does not show a partition that was attached and removed again since the last batch. */
     private void checkPartition(long rootOid, long oid) throws StaleTableException {
         SourceTable root = schema.tables().get(rootOid);
-        if (root != null && root.isPartitioned() && !root.hasPartition(oid) && !schema.tables().containsKey(oid)) {
+        if (root != null
+                && root.isPartitioned()
+                && !root.hasPartition(oid)
+                && !schema.tables().containsKey(oid)) {
             throw new StaleTableException(root, FollowedSchema.NEW_PARTITION_REASON);
         }
     }

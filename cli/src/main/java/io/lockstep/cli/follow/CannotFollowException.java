@@ -19,7 +19,9 @@ final class CannotFollowException extends SQLException {
                                 tables.stream().map(SourceTable::formatName).collect(Collectors.joining(" or ")),
                                 reason,
                                 tables.stream()
-                                        .map(table -> "\n  ALTER TABLE %1$s SET (followed = false); DROP TABLE %1$s CASCADE;".formatted(table.formatName()))
+                                        .map(table ->
+                                                "\n  ALTER TABLE %1$s SET (followed = false); DROP TABLE %1$s CASCADE;"
+                                                        .formatted(table.formatName()))
                                         .collect(Collectors.joining())));
     }
 }

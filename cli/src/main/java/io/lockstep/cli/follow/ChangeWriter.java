@@ -30,7 +30,6 @@ import org.postgresql.PGStatement;
  */
 final class ChangeWriter {
     private static final int MAX_BUFFERED_BYTES = 8 << 20;
-    private static final int MAX_ROWS_PER_KEYLESS_DELETION = 20_000;
 
     private final Connection connection;
     private final Function<SourceTable, String> nameFormatter;
@@ -130,8 +129,8 @@ final class ChangeWriter {
         Map<List<@Nullable String>, Integer> counts = changes.countChangesByRow();
         List<List<@Nullable String>> removedRows =
                 List.copyOf(Maps.filterValues(counts, count -> count < 0).keySet());
-        for (List<List<@Nullable String>> rows : Lists.partition(removedRows, MAX_ROWS_PER_KEYLESS_DELETION)) {
-            deleteMatchingRows(table, rows).forEach(row -> changes.changeCount(row, 1));
+        if (!removedRows.isEmpty()) {
+            deleteMatchingRows(table, removedRows).forEach(row -> changes.changeCount(row, 1));
         }
         List<Row> insertedRows = new ArrayList<>();
         for (Map.Entry<List<@Nullable String>, Integer> entry : counts.entrySet()) {
@@ -152,9 +151,13 @@ final class ChangeWriter {
                 .filter(index -> !columns.get(index).isFloatingPoint())
                 .boxed()
                 .toList();
-        String condition = "concat(''%s) = ANY (?::text[])"
+        String condition = "concat(''%s) = removed.row_text"
                 .formatted(joinAll(
-                        Lists.transform(comparedIndexes, columns::get), column -> ", " + column.formatName() + ", '|'", ""));
+                        Lists.transform(comparedIndexes, columns::get),
+                        column -> ", target." + column.formatName() + ", '|'",
+                        ""));
+        // With = ANY, the whole array would be sent for each deleted row.
+        String input = "unnest(?::text[]) removed (row_text)";
         List<Object> values = new ArrayList<>();
         values.add(rows.stream()
                 .map(row -> comparedIndexes.stream()
@@ -166,15 +169,22 @@ final class ChangeWriter {
             int lookupIndex = columns.indexOf(lookupColumn);
             List<@Nullable String> lookupValues = Lists.transform(rows, row -> row.get(lookupIndex));
             if (!lookupValues.contains(null)) {
-                condition += " AND %s = ANY (?::text[]::%s[])".formatted(lookupColumn.formatName(), lookupColumn.castType());
-                values.add(lookupValues.stream().distinct().toArray(String[]::new));
+                condition += " AND target." + lookupColumn.formatName() + " = removed.lookup_value";
+                input = "unnest(?::text[], ?::text[]::" + lookupColumn.castType()
+                        + "[]) removed (row_text, lookup_value)";
+                values.add(lookupValues.toArray(String[]::new));
             }
         }
         beginTransaction();
         sendStatements();
         return queryRows(
                 table,
-                "DELETE FROM %s WHERE %s RETURNING %s".formatted(nameFormatter.apply(table), condition, table.formatColumns()),
+                "DELETE FROM %s AS target USING %s WHERE %s RETURNING %s"
+                        .formatted(
+                                nameFormatter.apply(table),
+                                input,
+                                condition,
+                                joinAll(columns, column -> "target." + column.formatName(), ", ")),
                 values.toArray());
     }
 

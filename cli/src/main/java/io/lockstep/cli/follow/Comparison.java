@@ -152,11 +152,16 @@ final class Comparison {
                 }
             });
         }
-        return counts.keySet().stream().map(RowHash::key).distinct().limit(MAX_LISTED_KEY_COUNT).toList();
+        return counts.keySet().stream()
+                .map(RowHash::key)
+                .distinct()
+                .limit(MAX_LISTED_KEY_COUNT)
+                .toList();
     }
 
     /** Passes each expected row to {@code consumer} with its count, and each row of the cluster with -1. Returns the number of the latter. */
-    private long scanBothSides(Connection reader, Overlay overlay, ObjIntConsumer<RowHash> consumer) throws SQLException {
+    private long scanBothSides(Connection reader, Overlay overlay, ObjIntConsumer<RowHash> consumer)
+            throws SQLException {
         SourceTable table = overlay.changes.table();
         int[] keyIndexes = table.listKeyIndexes();
         Function<Row, List<@Nullable String>> keySelector =

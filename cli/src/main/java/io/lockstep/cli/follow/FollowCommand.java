@@ -76,7 +76,8 @@ public final class FollowCommand implements Callable<Integer> {
     @Override
     public Integer call() throws SQLException, InterruptedException {
         checkArgument(connectionCount > 0, "--jobs must be positive, but is %s", connectionCount);
-        new Follower(urls.parseSourceUrl(), urls.target.parseUrl(), excludedNames, recopiedNames, connectionCount).run();
+        new Follower(urls.parseSourceUrl(), urls.target.parseUrl(), excludedNames, recopiedNames, connectionCount)
+                .run();
         return 0;
     }
 

@@ -126,7 +126,8 @@ final class FollowedSchema {
         SourceTable current = source.fetchTables(source.connection(), oid).stream()
                 .findFirst()
                 .orElse(stored);
-        Migrations.Migration migration = Migrations.planColumns(stored, relation.columns(), current, /* isCaughtUp= */ false);
+        Migrations.Migration migration =
+                Migrations.planColumns(stored, relation.columns(), current, /* isCaughtUp= */ false);
         if (!migration.result().equals(stored)) {
             adoptEnums(source.fetchEnums());
             executeAll(migration.statements());

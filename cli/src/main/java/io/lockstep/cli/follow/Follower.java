@@ -39,7 +39,12 @@ final class Follower {
     private boolean hasState;
     private long appliedLsn;
 
-    Follower(DatabaseUrl sourceUrl, DatabaseUrl url, List<String> excludedNames, List<String> recopiedNames, int connectionCount) {
+    Follower(
+            DatabaseUrl sourceUrl,
+            DatabaseUrl url,
+            List<String> excludedNames,
+            List<String> recopiedNames,
+            int connectionCount) {
         this.sourceUrl = sourceUrl;
         this.url = url;
         this.excludedNames = excludedNames;
@@ -64,7 +69,8 @@ final class Follower {
                 if (RetryingConnection.isTransient(e)) {
                     System.err.println("retrying after an error: " + e.getMessage());
                 } else if (failedLsn != appliedLsn) {
-                    // A second attempt finds what another command has changed, and DDL of the source that was not visible yet.
+                    // A second attempt finds what another command has changed, and DDL of the source that was not
+                    // visible yet.
                     failedLsn = appliedLsn;
                 } else if (e instanceof StaleTableException cause) {
                     recopier.addStaleTable(cause);
@@ -155,8 +161,8 @@ final class Follower {
         checkSource(source, mirror);
         source.dropReplication();
         source.createPublication();
-        Set<Long> oids =
-                copier.publishTables(source, source.fetchSchema(excludedNames).tables().values());
+        Set<Long> oids = copier.publishTables(
+                source, source.fetchSchema(excludedNames).tables().values());
         try (SourceSnapshot snapshot = SourceSnapshot.create(source, /* isTemporary= */ false)) {
             List<SourceTable> copies = copier.copyTables(snapshot, oids, mirror);
             FollowedSchema schema = new FollowedSchema(source, mirror);

@@ -29,7 +29,12 @@ final class Migrations {
                 "CREATE TABLE " + table.formatStagingName() + " (" + String.join(", ", elements) + ")");
         table.findLookupColumn()
                 .ifPresent(column -> statements.add("CREATE INDEX %s%d_%x ON %s (%s)"
-                        .formatted(SourceTable.LOOKUP_INDEX_PREFIX, table.oid(), snapshotLsn, table.formatStagingName(), column.formatName())));
+                        .formatted(
+                                SourceTable.LOOKUP_INDEX_PREFIX,
+                                table.oid(),
+                                snapshotLsn,
+                                table.formatStagingName(),
+                                column.formatName())));
         return statements;
     }
 
@@ -48,8 +53,8 @@ final class Migrations {
         List<String> statements = Lists.newArrayList(
                 "ALTER TABLE " + table.formatSibling(oldName) + " RENAME TO " + Database.quoteIdentifier(newName));
         if (table.hasKey()) {
-            statements.add(
-                    "ALTER INDEX " + table.formatSibling(oldKeyName) + " RENAME TO " + Database.quoteIdentifier(newKeyName));
+            statements.add("ALTER INDEX " + table.formatSibling(oldKeyName) + " RENAME TO "
+                    + Database.quoteIdentifier(newKeyName));
         }
         return statements;
     }
@@ -140,7 +145,8 @@ final class Migrations {
     private static List<String> formatAlterations(SourceTable stored, SourceTable result, List<String> actions) {
         return Stream.concat(
                         stored.columns().stream()
-                                .filter(column -> result.findColumn(column.number()).isEmpty())
+                                .filter(column ->
+                                        result.findColumn(column.number()).isEmpty())
                                 .map(column -> "DROP COLUMN " + column.formatName()),
                         actions.stream())
                 .map(action -> "ALTER TABLE " + stored.formatName() + " " + action)

@@ -184,11 +184,14 @@ final class Mirror implements AutoCloseable {
         Namespace namespace = new Namespace(catalog, List.of());
         return Stream.concat(
                         catalog.indexes().stream()
-                                .filter(index -> namespace.getLocalName(index.name()).startsWith(SourceTable.LOOKUP_INDEX_PREFIX))
+                                .filter(index -> namespace
+                                        .getLocalName(index.name())
+                                        .startsWith(SourceTable.LOOKUP_INDEX_PREFIX))
                                 .map(index -> "DROP INDEX " + namespace.formatQualifiedName(index.name()) + ";\n"),
                         catalog.tables().stream()
                                 .filter(Table::isFollowed)
-                                .map(table -> "ALTER TABLE " + namespace.formatQualifiedName(table.name()) + " SET (followed = false);\n"))
+                                .map(table -> "ALTER TABLE " + namespace.formatQualifiedName(table.name())
+                                        + " SET (followed = false);\n"))
                 .collect(Collectors.joining());
     }
 

@@ -43,7 +43,8 @@ final class Recopier {
         }
         Map<Long, SourceTable> currentTables = source.fetchSchema(List.of()).tables();
         findStaleTables(schema, currentTables);
-        List<SourceTable> staleTables = staleOids.stream().map(schema::suspendTable).toList();
+        List<SourceTable> staleTables =
+                staleOids.stream().map(schema::suspendTable).toList();
         List<SourceTable> remainingTables =
                 List.copyOf(Maps.filterKeys(currentTables, staleOids::contains).values());
         for (SourceTable table : remainingTables) {
@@ -73,7 +74,8 @@ final class Recopier {
             }
             try {
                 schema.checkPartitions(stored, current);
-                var _ = Migrations.planColumns(stored, current.listReplicatedColumns(), current, /* isCaughtUp= */ true);
+                var _ = Migrations.planColumns(
+                        stored, current.listReplicatedColumns(), current, /* isCaughtUp= */ true);
             } catch (StaleTableException e) {
                 addStaleTable(e);
             }
@@ -81,12 +83,18 @@ final class Recopier {
     }
 
     private static void replaceTables(
-            Mirror mirror, FollowedSchema schema, Applier applier, long lsn, List<SourceTable> staleTables, List<SourceTable> copies)
+            Mirror mirror,
+            FollowedSchema schema,
+            Applier applier,
+            long lsn,
+            List<SourceTable> staleTables,
+            List<SourceTable> copies)
             throws SQLException, InterruptedException {
         Map<Long, SourceTable> storedByOid = Maps.uniqueIndex(staleTables, SourceTable::oid);
         Map<Long, List<String>> emptyingsByOid = new HashMap<>();
         for (SourceTable copy : copies) {
-            List<String> emptying = Migrations.planEmptying(requireNonNull(storedByOid.get(copy.oid())), copy).orElse(null);
+            List<String> emptying = Migrations.planEmptying(requireNonNull(storedByOid.get(copy.oid())), copy)
+                    .orElse(null);
             if (emptying != null && mirror.acceptsDefinitions(emptying)) {
                 emptyingsByOid.put(copy.oid(), emptying);
             }

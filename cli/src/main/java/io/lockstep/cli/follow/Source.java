@@ -121,7 +121,8 @@ final class Source implements AutoCloseable {
 
     /** Returns {@code tables} with their partitions as of a position after every transaction that a stream has sent. */
     List<SourceTable> refreshPartitions(List<SourceTable> tables) throws SQLException {
-        // A transaction is streamed just before it becomes visible. This waits for its locks, which it releases afterwards.
+        // A transaction is streamed just before it becomes visible. This waits for its locks, which it releases
+        // afterwards.
         Sql.execute(connection, "SELECT count(*) FROM unnest(?::oid[]) roots (oid), pg_partition_tree(oid)", (Object)
                 listPartitionedOids(tables));
         return addPartitions(connection, tables);
@@ -136,7 +137,8 @@ final class Source implements AutoCloseable {
                 reader,
                 row -> Map.entry(
                         row.getLong(1),
-                        new SourceTable.Partition(row.getLong(2), row.getString(3), row.getString(4), row.getBoolean(5))),
+                        new SourceTable.Partition(
+                                row.getLong(2), row.getString(3), row.getString(4), row.getBoolean(5))),
                 PARTITIONS_QUERY,
                 (Object) oids));
         return tables.stream()
@@ -145,15 +147,17 @@ final class Source implements AutoCloseable {
     }
 
     private static long[] listPartitionedOids(List<SourceTable> tables) {
-        return tables.stream().filter(SourceTable::isPartitioned).mapToLong(SourceTable::oid).toArray();
+        return tables.stream()
+                .filter(SourceTable::isPartitioned)
+                .mapToLong(SourceTable::oid)
+                .toArray();
     }
 
     /** Returns whether the relation {@code oid} is empty, is replicated, and has never been truncated. */
     boolean isUnused(long oid) throws SQLException {
         return !Sql.queryTexts(connection, """
                         SELECT 1 FROM pg_class
-                        WHERE oid = ?::oid AND relkind <> 'f' AND relpersistence = 'p' AND relfilenode IN (0, oid) AND pg_relation_size(oid) = 0""", oid)
-                .isEmpty();
+                        WHERE oid = ?::oid AND relkind <> 'f' AND relpersistence = 'p' AND relfilenode IN (0, oid) AND pg_relation_size(oid) = 0""", oid).isEmpty();
     }
 
     /** Returns an LSN that follows every transaction that has committed, and that a stream reaches even if the source is idle. */
@@ -201,7 +205,8 @@ final class Source implements AutoCloseable {
         // The application's statements queue behind this lock request. After the timeout, the follower tries again.
         Sql.execute(
                 connection,
-                "BEGIN; SET LOCAL lock_timeout = '200ms'; ALTER TABLE " + table.formatName() + " REPLICA IDENTITY FULL; COMMIT");
+                "BEGIN; SET LOCAL lock_timeout = '200ms'; ALTER TABLE " + table.formatName()
+                        + " REPLICA IDENTITY FULL; COMMIT");
     }
 
     void setPublished(SourceTable table, boolean isPublished) throws SQLException {

@@ -155,7 +155,18 @@ record SourceTable(
 
     private SourceTable withParts(List<Partition> newPartitions, List<Column> newColumns) {
         return new SourceTable(
-                oid, schema, name, fileNode, keyName, keyColumnNumbers, isPublished, hasFullIdentity, lookupColumnNumber,
-                isPartitioned, newPartitions, problem, newColumns);
+                oid,
+                schema,
+                name,
+                fileNode,
+                keyName,
+                keyColumnNumbers,
+                isPublished,
+                hasFullIdentity,
+                lookupColumnNumber,
+                isPartitioned,
+                newPartitions,
+                problem,
+                newColumns);
     }
 }

@@ -54,7 +54,8 @@ final class TableChanges {
 
     void changeCount(@Nullable Row row, int change) {
         if (row != null) {
-            countChangesByRow.merge(row.normalizeValues(table), change, (first, second) -> first + second == 0 ? null : first + second);
+            countChangesByRow.merge(
+                    row.normalizeValues(table), change, (first, second) -> first + second == 0 ? null : first + second);
         }
     }
 

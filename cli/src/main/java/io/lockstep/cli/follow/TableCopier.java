@@ -59,7 +59,8 @@ final class TableCopier {
         System.out.println("copying " + tables.size() + " tables");
         for (SourceTable table : tables) {
             if (!table.hasKey() && !table.hasFullIdentity()) {
-                System.err.println("table " + table.formatName() + " has no primary key, so it gets REPLICA IDENTITY FULL");
+                System.err.println(
+                        "table " + table.formatName() + " has no primary key, so it gets REPLICA IDENTITY FULL");
                 source.setFullIdentity(table);
             }
             source.setPublished(table, true);
@@ -103,8 +104,8 @@ final class TableCopier {
     }
 
     /** A snapshot does not see the rows of a table that was rewritten after it. The lock prevents that from now on. */
-    private static List<PageRange> lockAndListRanges(Connection reader, SourceTable table, long oid, String relationName)
-            throws SQLException {
+    private static List<PageRange> lockAndListRanges(
+            Connection reader, SourceTable table, long oid, String relationName) throws SQLException {
         Sql.execute(reader, "LOCK TABLE " + relationName + " IN ACCESS SHARE MODE");
         List<Long> pageCounts = Sql.query(reader, row -> row.getLong(1), """
                 SELECT pg_relation_size(oid) / current_setting('block_size')::int FROM pg_class
@@ -162,7 +163,8 @@ final class TableCopier {
         }
     }
 
-    private static long copyRange(Connection reader, RetryingConnection target, PageRange range, Set<SourceTable> interruptedTables)
+    private static long copyRange(
+            Connection reader, RetryingConnection target, PageRange range, Set<SourceTable> interruptedTables)
             throws IOException, SQLException, InterruptedException {
         AtomicBoolean mayHaveRows = new AtomicBoolean();
         return target.run(database -> {
@@ -192,9 +194,8 @@ final class TableCopier {
         CopyIn input = database.getCopyManager()
                 .copyIn("COPY %s (%s) FROM STDIN"
                         .formatted(range.table.formatStagingName(), range.table.formatColumns()));
-        CopyOut output = reader.unwrap(PGConnection.class)
-                .getCopyAPI()
-                .copyOut("COPY (" + range.formatQuery() + ") TO STDOUT");
+        CopyOut output =
+                reader.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + range.formatQuery() + ") TO STDOUT");
         ByteWriter buffer = new ByteWriter();
         try {
             for (byte[] line = output.readFromCopy(); line != null; line = output.readFromCopy()) {

@@ -82,7 +82,13 @@ final class CommandExecutor {
         return switch (command) {
             case ControllerCommand.AllocateSequenceRange(int counterId, int count) ->
                 uncommitted.allocateRange(
-                        uncommitted.metadata().catalog().getSequenceByCounter(counterId).getCounterId(), Long.MIN_VALUE, count);
+                        uncommitted
+                                .metadata()
+                                .catalog()
+                                .getSequenceByCounter(counterId)
+                                .getCounterId(),
+                        Long.MIN_VALUE,
+                        count);
             case ControllerCommand.TryLock(long sessionId, String key, boolean shared) ->
                 sessions.tryLock(new AdvisoryLock(sessions.identifySession(nodeId, sessionId), key, shared)) ? 1 : 0;
             case ControllerCommand.OpenChangeFeed(long sessionId, List<Integer> relationIds, long startCut) ->
@@ -101,7 +107,12 @@ final class CommandExecutor {
                 SystemAlteration.apply(uncommitted.metadata(), name, value);
             case ControllerCommand.SetSequenceCallCount(int counterId, long callCount) ->
                 setCallCount(
-                        uncommitted.metadata().catalog().getSequenceByCounter(counterId).getCounterId(), callCount);
+                        uncommitted
+                                .metadata()
+                                .catalog()
+                                .getSequenceByCounter(counterId)
+                                .getCounterId(),
+                        callCount);
             case ControllerCommand.Unlock(long sessionId, String key, boolean shared) ->
                 uncommitted.remove(new AdvisoryLock(sessions.identifySession(nodeId, sessionId), key, shared));
             case ControllerCommand.CloseChangeFeed(long sessionId, long dataflowId, boolean hasCompletedCut) ->

@@ -63,8 +63,8 @@ public final class HistoryRestart {
         List<ControllerRecord> counters = new ArrayList<>();
         counters.add(advanceCounter(state, survivors, ControllerRecord.Counter.DATAFLOW_IDS, Long.MAX_VALUE));
         catalog.listRetained(Catalog::sequences)
-                .forEach(sequence ->
-                        counters.add(advanceCounter(state, survivors, sequence.getCounterId(), sequence.countValues())));
+                .forEach(sequence -> counters.add(
+                        advanceCounter(state, survivors, sequence.getCounterId(), sequence.countValues())));
         return new ControllerEntry.RestartHistory(metadata, counters);
     }
 

@@ -162,7 +162,8 @@ final class SideEffectFunctions {
         }
         int rangeSize = cache.chooseRangeSize(sequence.getCounterId());
         return session.cancellation()
-                .startOperation(() -> session.lane().controller().allocateSequenceRange(sequence.getCounterId(), rangeSize))
+                .startOperation(
+                        () -> session.lane().controller().allocateSequenceRange(sequence.getCounterId(), rangeSize))
                 .thenApply(first -> {
                     cache.addRange(sequence.getCounterId(), first, rangeSize, nowNanos);
                     return recordValue(session, sequence, sequence.getValue(first));
@@ -186,8 +187,8 @@ final class SideEffectFunctions {
         long callCount = LongMath.saturatedAdd(sequence.computeCallCount(value), isCalled ? 1 : 0);
         return publishSequence(session, sequence)
                 .thenCompose(_ -> session.cancellation()
-                        .startOperation(
-                                () -> session.lane().controller().setSequenceCallCount(sequence.getCounterId(), callCount)))
+                        .startOperation(() ->
+                                session.lane().controller().setSequenceCallCount(sequence.getCounterId(), callCount)))
                 .thenRun(session.sequenceValues()::discardRequestRanges)
                 .thenCompose(
                         _ -> sequence.isOrdered() ? LoopFuture.DONE : session.sleep(SequenceCache.RANGE_LIFETIME_NANOS))
@@ -227,7 +228,8 @@ final class SideEffectFunctions {
     private static LoopFuture<Void> publishSequence(Session session, Sequence sequence) {
         session.schema().checkNotRenamed(sequence.id());
         return session.schema().hasUnpublishedChanges()
- && session.schema().getChanges().getBaseCatalog().findSequenceByCounter(sequence.getCounterId()) == null
+                        && session.schema().getChanges().getBaseCatalog().findSequenceByCounter(sequence.getCounterId())
+                                == null
                 ? session.schema().getChanges().publishProvisionally()
                 : LoopFuture.DONE;
     }

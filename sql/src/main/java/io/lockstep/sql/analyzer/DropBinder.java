@@ -146,7 +146,8 @@ final class DropBinder {
         }
         List<CatalogChange> changes = new ArrayList<>();
         for (int id : tableIds) {
-            prependRevisionCheck(id, new CatalogChange.TruncateTable(id, CatalogObject.UNASSIGNED_ID)).forEach(changes::add);
+            prependRevisionCheck(id, new CatalogChange.TruncateTable(id, CatalogObject.UNASSIGNED_ID))
+                    .forEach(changes::add);
             if (truncate.restartsIdentity()) {
                 catalog.listDependents(id, Sequence.class)
                         .forEach(sequence -> changes.add(new CatalogChange.RestartSequence(sequence.id())));

@@ -60,7 +60,8 @@ final class CatalogEditor {
                 put(sequence.withIdentity(sequence.id(), current.name(), sequence.ownerTableId())
                         .withCounter(current.restartCounterId()));
             }
-            case CatalogChange.RestartSequence(int id) -> put(get(Sequence.class, id).withCounter(nextId++));
+            case CatalogChange.RestartSequence(int id) ->
+                put(get(Sequence.class, id).withCounter(nextId++));
             case CatalogChange.CreateSchema(String name) ->
                 createSchema(new Declaration.Schema(nextId++, Declaration.Schema.createPrefix(name)));
             case CatalogChange.RequireSchema(String name) -> new Namespace(build(0), List.of()).checkSchema(name);

@@ -38,16 +38,28 @@ public record Sequence(
     }
 
     Sequence withCounter(int counterId) {
-        return new Sequence(id, name, type, start, increment, minValue, maxValue, ownerTableId, ownerColumn, cacheSize, counterId);
+        return new Sequence(
+                id, name, type, start, increment, minValue, maxValue, ownerTableId, ownerColumn, cacheSize, counterId);
     }
 
     public Sequence withOwner(int tableId, int column) {
-        return new Sequence(id, name, type, start, increment, minValue, maxValue, tableId, column, cacheSize, restartCounterId);
+        return new Sequence(
+                id, name, type, start, increment, minValue, maxValue, tableId, column, cacheSize, restartCounterId);
     }
 
     public Sequence withCacheSize(long newCacheSize) {
         return new Sequence(
-                id, name, type, start, increment, minValue, maxValue, ownerTableId, ownerColumn, newCacheSize, restartCounterId);
+                id,
+                name,
+                type,
+                start,
+                increment,
+                minValue,
+                maxValue,
+                ownerTableId,
+                ownerColumn,
+                newCacheSize,
+                restartCounterId);
     }
 
     /** Returns the value that the sequence generates after {@code callCount} earlier values. */
@@ -124,11 +136,31 @@ public record Sequence(
         long newMinValue = minValue == ~getTypeMaximum(type) ? ~getTypeMaximum(newType) : minValue;
         long newMaxValue = maxValue == getTypeMaximum(type) ? getTypeMaximum(newType) : maxValue;
         return new Sequence(
-                id, name, newType, start, increment, newMinValue, newMaxValue, ownerTableId, ownerColumn, cacheSize, restartCounterId);
+                id,
+                name,
+                newType,
+                start,
+                increment,
+                newMinValue,
+                newMaxValue,
+                ownerTableId,
+                ownerColumn,
+                cacheSize,
+                restartCounterId);
     }
 
     Sequence withIdentity(int newId, String newName, int newOwnerTableId) {
         return new Sequence(
-                newId, newName, type, start, increment, minValue, maxValue, newOwnerTableId, ownerColumn, cacheSize, restartCounterId);
+                newId,
+                newName,
+                type,
+                start,
+                increment,
+                minValue,
+                maxValue,
+                newOwnerTableId,
+                ownerColumn,
+                cacheSize,
+                restartCounterId);
     }
 }

@@ -241,7 +241,8 @@ final class DdlParser {
         tokens.accept("table");
         List<RelationName> names = tokens.readList(FromConverter::parseRelation);
         boolean restartsIdentity = !tokens.accept("continue", "identity") && tokens.accept("restart", "identity");
-        return new Statement.Definition("TRUNCATE TABLE", new DdlSyntax.Truncate(names, restartsIdentity, parseIsCascade(tokens)));
+        return new Statement.Definition(
+                "TRUNCATE TABLE", new DdlSyntax.Truncate(names, restartsIdentity, parseIsCascade(tokens)));
     }
 
     private Statement parseRefresh() {

@@ -106,7 +106,8 @@ final class FollowIT extends FollowTestBase {
         follower.destroyForcibly().waitFor();
         startFollower("--recopy-table", "links");
         runFollow("cutover").requireSuccess();
-        assertThat(queryCluster("SELECT indexname FROM pg_indexes WHERE tablename = 'links'")).containsExactly("links_pair");
+        assertThat(queryCluster("SELECT indexname FROM pg_indexes WHERE tablename = 'links'"))
+                .containsExactly("links_pair");
         assertThat(queryCluster("TABLE total")).isEqualTo(querySource("SELECT count(*), sum(taxon_id) FROM links"));
     }
 
@@ -137,11 +138,13 @@ final class FollowIT extends FollowTestBase {
         assertSameRows("TABLE events");
         follower.destroyForcibly().waitFor();
         executeInSource(
-                "CREATE TABLE april PARTITION OF events FOR VALUES IN (4); INSERT INTO events VALUES (1, 4)", "DROP TABLE april");
+                "CREATE TABLE april PARTITION OF events FOR VALUES IN (4); INSERT INTO events VALUES (1, 4)",
+                "DROP TABLE april");
         startFollower();
         assertSameRows("TABLE events");
 
-        assertThat(queryCluster("TABLE counts")).containsExactlyInAnyOrderElementsOf(querySource("SELECT month, count(*) FROM events GROUP BY month"));
+        assertThat(queryCluster("TABLE counts"))
+                .containsExactlyInAnyOrderElementsOf(querySource("SELECT month, count(*) FROM events GROUP BY month"));
         runFollow("compare").requireSuccess();
         runFollow("cutover").requireSuccess();
         assertFails(() -> executeInSource("DELETE FROM january_odd"), "25006");
@@ -156,7 +159,8 @@ final class FollowIT extends FollowTestBase {
             TRUNCATE t; ALTER TABLE t ADD r int | volatile default
             """)
     void copiesATableAgainAndKeepsItsViews(String change, String expectedMessage) throws Exception {
-        executeInSource("CREATE TABLE t (k int PRIMARY KEY, v numeric); INSERT INTO t VALUES (1, 1); CREATE TABLE u (k int PRIMARY KEY)");
+        executeInSource(
+                "CREATE TABLE t (k int PRIMARY KEY, v numeric); INSERT INTO t VALUES (1, 1); CREATE TABLE u (k int PRIMARY KEY)");
         startFollower();
         cluster.execute("CREATE MATERIALIZED VIEW matches AS SELECT k FROM t JOIN u USING (k)");
 

@@ -79,7 +79,11 @@ abstract class FollowTestBase {
 
     /** Waits until the follower has started or resumed following {@code expectedCount} times, which it does after each copy. */
     void waitForCopies(int expectedCount) throws Exception {
-        waitUntil(() -> readFollowerLog().lines().filter(line -> line.startsWith("following")).count() >= expectedCount);
+        waitUntil(() -> readFollowerLog()
+                        .lines()
+                        .filter(line -> line.startsWith("following"))
+                        .count()
+                >= expectedCount);
     }
 
     /** Fails at once if the follower has ended. */

@@ -15,7 +15,8 @@ final class RestartIdentitySimulationTest extends ScriptedSimulationBase {
     void restartsOnEveryNodeAndRollsBackWithTheRows(int cacheSize) {
         ScriptedSession session = startCluster();
         ScriptedSession other = openSession(1);
-        session.execute("CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY (START 10 CACHE " + cacheSize + ") PRIMARY KEY)");
+        session.execute(
+                "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY (START 10 CACHE " + cacheSize + ") PRIMARY KEY)");
         session.execute("INSERT INTO t SELECT FROM generate_series(1, 50)");
 
         session.execute("BEGIN", "TRUNCATE t RESTART IDENTITY");
@@ -51,7 +52,8 @@ final class RestartIdentitySimulationTest extends ScriptedSimulationBase {
                 INSERT,
                 "INSERT INTO child VALUES (nextval('child_ids'), 1)");
 
-        assertThat(session.query("TRUNCATE t RESTART IDENTITY CASCADE; " + INSERT + " + 10 * number")).isEqualTo("21");
+        assertThat(session.query("TRUNCATE t RESTART IDENTITY CASCADE; " + INSERT + " + 10 * number"))
+                .isEqualTo("21");
         assertThat(session.query("SELECT nextval('child_ids')")).isEqualTo("1");
     }
 }

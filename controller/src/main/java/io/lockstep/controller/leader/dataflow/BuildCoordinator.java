@@ -429,10 +429,11 @@ public final class BuildCoordinator {
 
     /** Removes the counters of the sequences that neither exist in {@code catalog} nor can be restored by a rollback. */
     private void removeUnusedCounters(Catalog previous, Catalog catalog, Set<Integer> changedIds) {
-        Set<Integer> retainedIds = new HashSet<>(
-                Lists.transform(catalog.retainRelations(changedIds).listRetained(Catalog::sequences), Sequence::getCounterId));
+        Set<Integer> retainedIds = new HashSet<>(Lists.transform(
+                catalog.retainRelations(changedIds).listRetained(Catalog::sequences), Sequence::getCounterId));
         for (Sequence sequence : previous.retainRelations(changedIds).listRetained(Catalog::sequences)) {
-            if (catalog.findSequenceByCounter(sequence.getCounterId()) == null && !retainedIds.contains(sequence.getCounterId())) {
+            if (catalog.findSequenceByCounter(sequence.getCounterId()) == null
+                    && !retainedIds.contains(sequence.getCounterId())) {
                 uncommitted.remove(new ControllerRecord.Counter(sequence.getCounterId(), 0));
             }
         }
