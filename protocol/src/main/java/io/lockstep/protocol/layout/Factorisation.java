@@ -48,9 +48,9 @@ record Factorisation(Plan spine, List<DeferredJoin> joins, List<Expression> colu
      * Returns whether the projector may evaluate a resolved expression. The spine includes rows that a deferred inner
      * join will discard, and those must not cause an error.
      */
-    boolean canEvaluateOnSpine(Expression expression) {
+    boolean canEvaluateOnSpine(Expression expression, Fallibility fallibility) {
         return usesOnlySpine(expression)
-                && (joins.stream().noneMatch(DeferredJoin::isInner) || !Expressions.canFail(expression));
+                && (joins.stream().noneMatch(DeferredJoin::isInner) || !fallibility.canFail(expression));
     }
 
     Factorisation withColumns(List<Expression> newColumns) {

@@ -27,20 +27,22 @@ final class Factoriser {
     private final IdentityHashMap<Plan, Map<BitSet, Factorisation>> resultsByPlan = new IdentityHashMap<>();
 
     private final UniqueKeys uniqueKeys = new UniqueKeys();
+    private final Fallibility fallibility;
     private long remainingStepCount;
 
-    private Factoriser(long maxStepCount) {
+    private Factoriser(Fallibility fallibility, long maxStepCount) {
+        this.fallibility = fallibility;
         remainingStepCount = maxStepCount;
     }
 
     /** Returns a factorisation whose spine can evaluate {@code required}, which are expressions over {@code plan}. */
-    static Factorisation factorise(Plan plan, List<Expression> required) {
-        return new Factoriser(Long.MAX_VALUE).factoriseFor(plan, new BitSet(), required);
+    static Factorisation factorise(Plan plan, List<Expression> required, Fallibility fallibility) {
+        return new Factoriser(fallibility, Long.MAX_VALUE).factoriseFor(plan, new BitSet(), required);
     }
 
     /** Returns whether {@link #factorise} needs at most {@link #MAX_STEP_COUNT} repeated steps. */
     static boolean isTractable(Plan plan, List<Expression> required) {
-        Factoriser factoriser = new Factoriser(MAX_STEP_COUNT);
+        Factoriser factoriser = new Factoriser(Fallibility.CURRENT, MAX_STEP_COUNT);
         var _ = factoriser.factoriseFor(plan, new BitSet(), required);
         return factoriser.remainingStepCount >= 0;
     }
@@ -57,8 +59,12 @@ final class Factoriser {
                 });
         boolean isUsable = !result.joins().isEmpty()
                 && result.columns().stream().allMatch(column -> countNodes(column) <= MAX_EXPRESSION_NODES)
-                && result.resolve(required).stream().allMatch(result::canEvaluateOnSpine);
+                && canEvaluateAll(result, result.resolve(required));
         return isUsable ? result : Factorisation.ofFlat(plan);
+    }
+
+    private boolean canEvaluateAll(Factorisation factorisation, List<Expression> expressions) {
+        return expressions.stream().allMatch(expression -> factorisation.canEvaluateOnSpine(expression, fallibility));
     }
 
     /** The output columns {@code flatColumns} of the result depend only on its spine. */
@@ -108,7 +114,7 @@ final class Factoriser {
     private @Nullable Factorisation deferJoin(Plan.Join join, BitSet flatColumns) {
         Factorisation left = factoriseFor(join.left(), flatColumns, List.of());
         List<Expression> references = left.resolve(join.leftKeys());
-        if (!references.stream().allMatch(left::canEvaluateOnSpine) && !areColumnsOfOneSource(references)) {
+        if (!canEvaluateAll(left, references) && !areColumnsOfOneSource(references)) {
             return null;
         }
         return left.addJoin(
@@ -124,7 +130,7 @@ final class Factoriser {
         columns.addAll(shiftColumns(
                 Plans.getColumnReferences(join.right()), left.spine().types().size()));
         Expression residual = Expressions.substituteColumns(join.residual(), columns);
-        if (!left.canEvaluateOnSpine(residual)) {
+        if (!left.canEvaluateOnSpine(residual, fallibility)) {
             return Factorisation.ofFlat(join);
         }
         Plan spine = new Plan.Join(

@@ -1,5 +1,6 @@
 package io.lockstep.protocol.layout;
 
+import com.google.common.collect.Sets;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;
@@ -12,12 +13,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans the layout from which {@link GroupingPlanner} and {@link AggregationPlanner} start. Its spine stores nothing that can
+ * Plans the layout from which {@link GroupingPlanner} and {@link AggregationPlanner} start. Its spine stores no output that can
  * fail, and it lifts the conditions that would make a join flat into {@link IndexLayout#filter}.
  */
 final class FilterLifter {
@@ -70,7 +72,9 @@ final class FilterLifter {
                                 relaxed.conditions.stream())
                         .toList());
         IndexLayout base = relaxed.conditions.isEmpty() ? null : planLookups(extended, keys, viewPartitionCount);
-        if (base == null || Plans.containsExpression(base.spine(), Expressions::canFail)) {
+        Set<Plan> originalNodes = Sets.newIdentityHashSet();
+        Plans.forEachNode(query, originalNodes::add);
+        if (base == null || canFailOutside(base.spine(), originalNodes)) {
             return null;
         }
         List<Expression> conditions =
@@ -88,8 +92,20 @@ final class FilterLifter {
                 : null;
     }
 
-    /** The result has the columns of {@code plan}, and may have further ones for its conditions. */
+    /** The {@code originalNodes} have the same input as in the query, so the query has their errors too. */
+    private static boolean canFailOutside(Plan plan, Set<Plan> originalNodes) {
+        return !originalNodes.contains(plan)
+                && (Plans.getExpressions(plan).stream().anyMatch(Fallibility.CURRENT::canFail)
+                        || Plans.getInputs(plan).stream().anyMatch(input -> canFailOutside(input, originalNodes)));
+    }
+
+    /** The result has the columns of {@code plan}, and may have further ones for its conditions. Without any, it is {@code plan} itself. */
     private Relaxed removeConditions(Plan plan) {
+        Relaxed relaxed = relaxNode(plan);
+        return relaxed.conditions.isEmpty() ? new Relaxed(plan, List.of()) : relaxed;
+    }
+
+    private Relaxed relaxNode(Plan plan) {
         return switch (plan) {
             case Plan.Project project -> {
                 Relaxed input = removeConditions(project.input());

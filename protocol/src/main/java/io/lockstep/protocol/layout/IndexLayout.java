@@ -73,7 +73,8 @@ public record IndexLayout(
      */
     public static IndexLayout choose(
             Plan query, List<SortKey> keys, boolean isFlat, int viewPartitionCount, long minLargeRowCount) {
-        IndexLayout plain = plan(query, keys, isFlat, viewPartitionCount);
+        IndexLayout plain = LayoutPlanner.planLayout(
+                query, keys, isFlat, viewPartitionCount, LayoutPlanner.FallibleExpressions.STORE_WHOLE);
         if (isFlat || !plain.hasFlatJoin()) {
             return plain;
         }
@@ -90,7 +91,7 @@ public record IndexLayout(
      */
     public static IndexLayout plan(Plan query, List<SortKey> keys, boolean isFlat, int viewPartitionCount) {
         return LayoutPlanner.planLayout(
-                query, keys, isFlat, viewPartitionCount, LayoutPlanner.FallibleExpressions.STORE_WHOLE);
+                query, keys, isFlat, viewPartitionCount, LayoutPlanner.FallibleExpressions.STORE_WHOLE_AS_RELEASED);
     }
 
     /** Like {@link #plan} under feature version 1, whose spine also stores those operands of an output that can fail. */
@@ -99,7 +100,7 @@ public record IndexLayout(
                 query, keys, isFlat, viewPartitionCount, LayoutPlanner.FallibleExpressions.STORE_OPERANDS);
     }
 
-    /** Returns whether {@link #plan} finds the lookups of an index in bounded time. Any other new index must be flat. */
+    /** Returns whether {@link #choose} finds the lookups of an index in bounded time. Any other new index must be flat. */
     public static boolean canPlanLookups(Plan query, List<SortKey> keys) {
         return Factoriser.isTractable(query, LayoutPlanner.listKeyColumns(query, keys));
     }

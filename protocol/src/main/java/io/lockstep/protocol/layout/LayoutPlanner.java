@@ -19,15 +19,24 @@ final class LayoutPlanner {
     /** Which expressions over the spine that can fail are stored, instead of being evaluated by reads. */
     enum FallibleExpressions {
         /** None, because the spine has rows that the view discards, or no key for an error. */
-        STORE_NONE,
+        STORE_NONE(Fallibility.CURRENT),
         /** Whole output columns. */
-        STORE_WHOLE,
+        STORE_WHOLE(Fallibility.CURRENT),
+        /** The same, as for a dataflow that stores no layout. */
+        STORE_WHOLE_AS_RELEASED(Fallibility.RELEASED),
         /** Also the operands of an output, as under feature version 1. */
-        STORE_OPERANDS
+        STORE_OPERANDS(Fallibility.RELEASED);
+
+        private final Fallibility fallibility;
+
+        FallibleExpressions(Fallibility fallibility) {
+            this.fallibility = fallibility;
+        }
     }
 
     private final Factorisation factorisation;
     private final FallibleExpressions fallibleExpressions;
+    private final Fallibility fallibility;
     private final List<Expression> spineColumns = new ArrayList<>();
 
     /** The stored columns of each deferred join that is needed, by its index. */
@@ -36,6 +45,7 @@ final class LayoutPlanner {
     private LayoutPlanner(Factorisation factorisation, FallibleExpressions fallibleExpressions) {
         this.fallibleExpressions = fallibleExpressions;
         this.factorisation = factorisation;
+        fallibility = fallibleExpressions.fallibility;
     }
 
     static IndexLayout planLayout(
@@ -45,7 +55,7 @@ final class LayoutPlanner {
             int viewPartitionCount,
             FallibleExpressions fallibleExpressions) {
         Factorisation factorisation =
-                isFlat ? Factorisation.ofFlat(query) : Factoriser.factorise(query, listKeyColumns(query, keys));
+                isFlat ? Factorisation.ofFlat(query) : Factoriser.factorise(query, listKeyColumns(query, keys), fallibleExpressions.fallibility);
         return new LayoutPlanner(factorisation, fallibleExpressions).buildLayout(keys, viewPartitionCount);
     }
 
@@ -117,8 +127,8 @@ final class LayoutPlanner {
     }
 
     private void storeInputsOf(Expression expression) {
-        if (factorisation.canEvaluateOnSpine(expression)
-                && (fallibleExpressions != FallibleExpressions.STORE_NONE || !Expressions.canFail(expression))) {
+        if (factorisation.canEvaluateOnSpine(expression, fallibility)
+                && (fallibleExpressions != FallibleExpressions.STORE_NONE || !fallibility.canFail(expression))) {
             addIfAbsent(spineColumns, expression);
         } else if (expression instanceof Expression.Column column) {
             addIfAbsent(
@@ -132,7 +142,7 @@ final class LayoutPlanner {
     /** Only the read knows whether it needs an operand, such as a branch of CASE, so it computes those that can fail. */
     private void storeOperandsOf(Expression expression) {
         for (Expression operand : Expressions.getChildren(expression)) {
-            if (fallibleExpressions != FallibleExpressions.STORE_OPERANDS && Expressions.canFail(operand)) {
+            if (fallibleExpressions != FallibleExpressions.STORE_OPERANDS && fallibility.canFail(operand)) {
                 storeOperandsOf(operand);
             } else if (!(operand instanceof Expression.Literal)) {
                 storeInputsOf(operand);

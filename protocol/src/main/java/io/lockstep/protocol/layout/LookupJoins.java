@@ -43,7 +43,7 @@ final class LookupJoins {
      */
     static List<Integer> listNeededLookups(IndexLayout layout, List<Expression> expressions) {
         BitSet columns = Expressions.addReferencedColumns(new BitSet(), expressions);
-        boolean canFail = expressions.stream().anyMatch(Expressions::canFail);
+        boolean canFail = expressions.stream().anyMatch(Fallibility.CURRENT::canFail);
         List<Integer> indexes = new ArrayList<>();
         for (int index = layout.lookups().size() - 1; index >= 0; index--) {
             IndexLayout.Lookup lookup = layout.lookups().get(index);

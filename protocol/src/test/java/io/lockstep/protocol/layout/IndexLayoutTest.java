@@ -90,6 +90,12 @@ class IndexLayoutTest {
     }
 
     @Test
+    void layoutOfEarlierReleasesKeepsAKeyWithADivisionFlat() {
+        assertThat(describeLayout("SELECT o.id % 10 AS digit, p.name FROM orders o JOIN products p ON p.id = o.product_id", 0, 1))
+                .containsExactly("Flat columns (from orders, products): digit, name");
+    }
+
+    @Test
     void computedJoinKeyIsStoredInTheSpine() {
         assertThat(describeLayout("SELECT o.id, p.name FROM orders o JOIN products p ON p.id = o.product_id + 1", 0, 1))
                 .contains("Lookup columns (from products; replicated): name");
@@ -100,6 +106,12 @@ class IndexLayoutTest {
             o.quantity, p.name    |                                | ''
             o.quantity, p.name    | WHERE p.price > o.quantity     | ''
             o.quantity, p.name    | WHERE p.price > 0              | ''
+            o.quantity, p.name    | WHERE p.price > o.quantity AND o.id % 10 = 0 | ''
+            o.quantity, p.name    | WHERE p.price > 0 AND 100 / o.quantity > 2 | ''
+            o.id % 10, p.name     |                                | ''
+            o.id / 10, sum(p.price) | GROUP BY 1                   | ''
+            o.id / -1, p.name     |                                | products
+            o.id % o.quantity, p.name |                            | products
             o.quantity, sum(p.price) | GROUP BY 1                  | ''
             p.name, o.quantity    |                                | products
             sum(p.price), o.quantity | GROUP BY 2                  | products

@@ -181,8 +181,14 @@ public final class Expressions {
      * depend on the result, so a change needs a feature version.
      */
     public static boolean canFail(Expression expression) {
+        return canFail(expression, _ -> false);
+    }
+
+    /** Like {@link #canFail(Expression)}, where {@code isTotal} selects further calls that accept all their arguments. */
+    public static boolean canFail(Expression expression, Predicate<Expression.Call> isTotal) {
         return anyMatch(expression, node -> switch (node) {
-            case Expression.Call call -> TOTAL_FUNCTIONS.stream().noneMatch(call.function()::startsWith);
+            case Expression.Call call ->
+                TOTAL_FUNCTIONS.stream().noneMatch(call.function()::startsWith) && !isTotal.test(call);
             case Expression.Cast cast -> !isWidening(cast.operand().type(), cast.type());
             case Expression.Subquery _ -> true;
             default -> false;

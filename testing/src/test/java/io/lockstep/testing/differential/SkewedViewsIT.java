@@ -8,7 +8,9 @@ import io.lockstep.testing.process.TestPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -32,13 +34,46 @@ class SkewedViewsIT {
             "p.price + s.fee",
             "coalesce(p.price, -1) + c.discount");
     private static final ImmutableList<String> FILTERS = ImmutableList.of(
-            "true", "true", "o.paid > p.price * o.quantity", "p.price > 2", "p.price + c.discount <> o.quantity");
+            "true",
+            "true",
+            "o.paid > p.price * o.quantity",
+            "p.price > 2",
+            "p.price + c.discount <> o.quantity",
+            "o.id % 10 <> 0 AND o.paid > p.price",
+            "6 / o.quantity > 2 AND p.price > 1");
     private static final ImmutableList<String> AGGREGATES = ImmutableList.of(
             "count(%s)",
             "count(DISTINCT %s)", "min(%s)", "max(%s) FILTER (WHERE o.quantity > 1)", "array_agg(%s ORDER BY o.id)");
 
     /** The columns are (a, b, c, d), of which {@code keys} identify a row. */
     private record RandomView(String name, String keys) {}
+
+    /** A view of every seed, with the line of EXPLAIN that names its layout. */
+    private record FixedView(String query, String keys, String layout) {}
+
+    private static final String PRICED_ORDERS = " FROM o JOIN p ON p.id = o.product";
+    private static final ImmutableList<FixedView> FIXED_VIEWS = ImmutableList.of(
+            new FixedView("SELECT customer, price - paid, label, o.id" + PRICED_ORDERS, "a, b, d", "Sort keys from"),
+            new FixedView(
+                    "SELECT customer, price, label, o.id" + PRICED_ORDERS + " WHERE paid > price AND 6 / quantity > 0",
+                    "a, d DESC",
+                    "Filter on lookups"),
+            new FixedView(
+                    "SELECT customer, sum(price), count(*), quantity % 3" + PRICED_ORDERS + " GROUP BY 1, 4",
+                    "a, d",
+                    "Aggregates over lookups"));
+
+    /** The size of a set of {@code rows} that one of the {@link #FIXED_VIEWS} compares with {@code rowCount}. */
+    private record Threshold(int rowCount, String rows) {}
+
+    private static final String UNGROUPED_ORDERS =
+            "(SELECT *, count(*) OVER (PARTITION BY customer, product, paid) n FROM o) t WHERE n < 32";
+    private static final ImmutableList<Threshold> THRESHOLDS = ImmutableList.of(
+            new Threshold(32, "o WHERE customer = 0 AND product = 1 AND paid = 1"),
+            new Threshold(32, UNGROUPED_ORDERS + " AND product = 7"),
+            new Threshold(1024, UNGROUPED_ORDERS + " AND customer = 0"),
+            new Threshold(8192, "o WHERE customer = 0"),
+            new Threshold(512, "o WHERE customer = 0 AND quantity = 2"));
 
     @Test
     void viewsEqualPostgres() throws Exception {
@@ -67,12 +102,22 @@ class SkewedViewsIT {
         for (int i = 0; i < VIEW_COUNT; i++) {
             views.add(createView(databases, choices, "v" + i, i % 3 == 0));
         }
-        var plans = new StringBuilder();
+        for (FixedView fixed : FIXED_VIEWS) {
+            views.add(createView(databases, "v" + views.size(), fixed.query, fixed.keys, ""));
+            assertThat(DatabasePair.queryRows(connection, "EXPLAIN SELECT * FROM " + views.getLast().name))
+                    .anyMatch(line -> line.contains(fixed.layout));
+        }
+        Map<Threshold, String> sidesByThreshold = new HashMap<>();
         int orderCount = 0;
         for (int targetCount : ORDER_COUNTS) {
             resizeOrders(databases, choices, orderCount, targetCount);
             orderCount = targetCount;
             changeJoinedRows(databases, choices);
+            for (Threshold threshold : THRESHOLDS) {
+                int matchCount = databases.assertSameRows(
+                        "SELECT 1 FROM %s HAVING count(*) >= %d".formatted(threshold.rows, threshold.rowCount));
+                sidesByThreshold.merge(threshold, matchCount == 0 ? "<" : ">", String::concat);
+            }
             for (RandomView view : views) {
                 databases.assertSameRows("SELECT * FROM " + view.name);
                 for (int customer : List.of(0, 1, choices.drawInt(2, 99))) {
@@ -81,14 +126,13 @@ class SkewedViewsIT {
                 }
             }
         }
+        sidesByThreshold.forEach((threshold, sides) -> assertThat(sides).as("%s", threshold).contains("<>", "><"));
         for (RandomView view : views) {
-            plans.append(DatabasePair.queryRows(connection, "EXPLAIN SELECT * FROM " + view.name));
             assertThat(DatabasePair.queryRows(
                             connection, "SELECT lockstep.verify('" + view.name + "') ->> 'mismatch_count'"))
                     .as("%s", view)
                     .containsExactly("(0)");
         }
-        assertThat(plans).contains("Sort keys from lookups", "Filter on lookups", "Aggregates over lookups");
         databases.execute("DROP TABLE s, c, p, o CASCADE");
     }
 
@@ -108,6 +152,11 @@ class SkewedViewsIT {
                 : "SELECT o.customer, " + value + ", p.label, o.id" + source;
         String keys = isAggregate || choices.drawBoolean(0.3) ? "a, d DESC" : "a, b" + choices.drawSortOrder() + ", d";
         String option = choices.drawBoolean(0.2) ? " WITH (join_strategy = 'flat')" : "";
+        return createView(databases, name, query, keys, option);
+    }
+
+    private static RandomView createView(DatabasePair databases, String name, String query, String keys, String option)
+            throws SQLException {
         databases.execute("CREATE MATERIALIZED VIEW " + name + "_base (a, b, c, d) AS " + query);
         databases.execute("CREATE MATERIALIZED VIEW " + name + option + " AS SELECT * FROM " + name + "_base");
         databases.executeOnLockstep("CREATE INDEX ON " + name + " (" + keys + ")");
