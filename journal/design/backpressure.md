@@ -48,6 +48,20 @@ the run, and kept the third law because it is simpler.
 A write larger than the burst leaves a debt in the token bucket, which is repaid only while later writes ask for tokens, at the rate of that moment. A feature simulation found a
 `COMMIT` that waited 224 s with no view lagging: an earlier write of 2.3 MB was still being repaid, at the minimum of 10 units/s. The debt is now cancelled when pacing ends.
 
+## Large transactions
+
+Two sessions that upserted 60,000 rows at a time kept an index with a flat join at one cut for over 126 s: merging cuts saves nothing when each transaction
+changes other rows, and transactions ignored flat joins. Only the last option was built.
+
+| Option | Objection |
+| --- | --- |
+| Pace all transactions for flat joins | An index that merges cuts advances once per span, so its apply rate reads as zero in between, and checkouts would be refused |
+| Pace large transactions as bulk writes, before the commit | They would hold their row locks through a stall of up to 30 s. The size of a short `UPDATE` is unknown until its shard has run it |
+| **Delay their acknowledgement** | Each session can be one more transaction ahead of the views |
+
+A large transaction also no longer leaves a debt in the pacer of the small ones. In `BackpressureSimulationTest`, one session offers three times what a flat index applies.
+Its lag after 31 s was 25.6 s without this, and stays below 5 s with it.
+
 ## What remains
 
 Lag is the age of the oldest unapplied cut, so it reaches the trigger late and a step overshoots. The start of a bulk load

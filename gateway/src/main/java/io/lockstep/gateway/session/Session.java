@@ -13,6 +13,7 @@ import io.lockstep.gateway.schema.SchemaContext;
 import io.lockstep.gateway.schema.SchemaTransaction;
 import io.lockstep.gateway.settings.Setting;
 import io.lockstep.gateway.settings.Settings;
+import io.lockstep.gateway.transaction.CommitPacer;
 import io.lockstep.gateway.transaction.TransactionCoordinator;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.PgConnection;
@@ -97,7 +98,7 @@ public final class Session implements SchemaContext {
                 schema,
                 lane.loop(),
                 lane.shards(),
-                lane.transactionPacer(),
+                new CommitPacer(transaction, lane.transactionPacer(), lane.bulkWritePacer()),
                 lane.resources().metrics().writes());
     }
 

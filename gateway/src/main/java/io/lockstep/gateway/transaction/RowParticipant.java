@@ -2,7 +2,6 @@ package io.lockstep.gateway.transaction;
 
 import com.google.common.collect.ImmutableSet;
 import io.lockstep.gateway.async.Futures;
-import io.lockstep.gateway.lane.WritePacer;
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.shard.ShardResult;
@@ -37,7 +36,7 @@ public final class RowParticipant implements Participant {
 
     private final TransactionContext context;
     private final ShardClient shards;
-    private final WritePacer pacer;
+    private final CommitPacer pacer;
     private final RequestRound round;
     private final TransactionParts parts;
     private final IntSet usedTableIds = new IntArraySet(4);
@@ -49,7 +48,7 @@ public final class RowParticipant implements Participant {
     private long unsentBytes;
     private long totalBytes;
 
-    RowParticipant(TransactionContext context, ShardClient shards, WritePacer pacer) {
+    RowParticipant(TransactionContext context, ShardClient shards, CommitPacer pacer) {
         this.context = context;
         this.shards = shards;
         this.pacer = pacer;
@@ -337,6 +336,11 @@ public final class RowParticipant implements Participant {
         round.clearFailure();
     }
 
+    /** Follows a commit, and completes when the client may learn of it. Never fails. */
+    LoopFuture<Void> awaitAcknowledgement() {
+        return pacer.awaitAcknowledgement(usedTableIds, countChangedRows(), totalBytes);
+    }
+
     /** Returns the participant for the session's next writes, after a commit or an abort. It is usually this one. */
     RowParticipant recycle() {
         if (additionCount > MAX_REUSABLE_ADDITION_COUNT || round.isRunning()) {
@@ -382,10 +386,15 @@ public final class RowParticipant implements Participant {
     }
 
     private LoopFuture<Void> awaitPacing() {
-        LoopFuture<Void> pacing = pacer.admit(usedTableIds, totalBytes);
-        return pacing.hasSucceeded()
-                ? pacing
-                : context.cancellation().awaitCompletion(pacing).thenCompose(_ -> pacing);
+        return pacer.awaitCommit(usedTableIds, countChangedRows(), totalBytes);
+    }
+
+    private long countChangedRows() {
+        long rowCount = 0;
+        for (TransactionPart part : parts.list()) {
+            rowCount += part.changedRowCount;
+        }
+        return rowCount;
     }
 
     private static boolean containsAny(IntSet set, int[] values) {

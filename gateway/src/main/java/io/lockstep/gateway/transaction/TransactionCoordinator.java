@@ -3,7 +3,6 @@ package io.lockstep.gateway.transaction;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.gateway.lane.GatewayMetrics;
-import io.lockstep.gateway.lane.WritePacer;
 import io.lockstep.gateway.transaction.TransactionState.Block;
 import io.lockstep.gateway.transaction.TransactionState.Committing;
 import io.lockstep.gateway.transaction.TransactionState.Failed;
@@ -30,6 +29,9 @@ public final class TransactionCoordinator {
     private RowParticipant rows;
     private TransactionState state = TransactionState.IDLE;
 
+    /** Completes when the client may learn of the last commit of rows. DDL does not wait for it, because it holds table locks. */
+    private LoopFuture<Void> acknowledgement = LoopFuture.DONE;
+
     private boolean hasScriptWrites;
     private boolean hasCommittedRows;
 
@@ -38,7 +40,7 @@ public final class TransactionCoordinator {
             SchemaParticipant schema,
             EventLoop loop,
             ShardClient shards,
-            WritePacer pacer,
+            CommitPacer pacer,
             GatewayMetrics.OperationMeter commitMeter) {
         this.context = context;
         this.savepoints = new SavepointStack(context);
@@ -223,7 +225,7 @@ public final class TransactionCoordinator {
         if (!checks.hasSucceeded()) {
             return checks.thenCompose(_ -> checkAndCommit(hasSchemaChanges));
         }
-        return hasSchemaChanges ? commitRowsAndSchema() : commitRows();
+        return hasSchemaChanges ? commitRowsAndSchema() : commitRows().thenCompose(_ -> acknowledgement);
     }
 
     private LoopFuture<Void> commitRows() {
@@ -233,6 +235,7 @@ public final class TransactionCoordinator {
                 ? rows.commit()
                 : rows.flush().thenCompose(_ -> rows.commit());
         return outcome.thenRun(() -> {
+            acknowledgement = rows.awaitAcknowledgement();
             rows = rows.recycle();
             commitMeter.finish(loop, startNanos);
         });

@@ -48,6 +48,9 @@ final class TransactionPart implements Consumer<ShardResult> {
     /** See {@link ShardResult#changeBytes}. */
     long changeBytes;
 
+    /** The rows that its writes have reported, including some that a rollback to a savepoint has undone. */
+    long changedRowCount;
+
     /** The failure of the last request. */
     @Nullable
     SqlError error;
@@ -118,6 +121,7 @@ final class TransactionPart implements Consumer<ShardResult> {
             ShardCall call = queuedCalls.get(index);
             if (call.isWrite()) {
                 firstWriteIndex = Math.min(firstWriteIndex, firstIndex + index);
+                changedRowCount += statements.get(index).rowCount();
             }
             call.setResult(statements.get(index));
         }
@@ -137,6 +141,7 @@ final class TransactionPart implements Consumer<ShardResult> {
             firstWriteIndex = NO_WRITE;
             hasWrites = false;
             changeBytes = 0;
+            changedRowCount = 0;
         }
         queuedCalls.clear();
         error = null;

@@ -1,6 +1,7 @@
 package io.lockstep.testing.simulator;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -108,6 +109,44 @@ class BackpressureSimulationTest {
     }
 
     @Test
+    void largeTransactionsKeepTheLagOfAFlatJoinBounded() {
+        createFlatJoin();
+        simulation.network().setInterceptor(new FrameThrottle(simulation, NANOS_PER_CHANGE / 5));
+        repeatWrite(new SqlClient(cluster, 0), "INSERT INTO lines SELECT 1, n, 1, 0 FROM generate_series($1 * 500 + 1, $1 * 500 + 500) n");
+
+        simulation.runFor(Duration.ofSeconds(30));
+        outcomes.clear();
+        for (int second = 0; second < 10; second++) {
+            simulation.runFor(Duration.ofSeconds(1));
+            assertThat(queryLong("SELECT max(lag_ms) FROM lockstep.view_positions"))
+                    .isLessThan(5000);
+        }
+        assertThat(outcomes.elementSet()).containsOnly("committed");
+        assertThat(outcomes.size()).isGreaterThan(5);
+    }
+
+    @Test
+    void pacedLargeTransactionHoldsNoLockAndSurvivesACancellation() {
+        createFlatJoin();
+        simulation
+                .network()
+                .setInterceptor((_, _, message) -> message instanceof StreamMessage.Frames ? null : message);
+        var writer = new ScriptedSession(cluster, 0);
+        int version = 0;
+        do {
+            writer.sendQuery("UPDATE lines SET version = " + ++version + " WHERE cart_id = 1");
+            simulation.runFor(Duration.ofMillis(250));
+        } while (writer.hasResponse() && version < 50);
+        var other = new ScriptedSession(cluster, 0);
+        other.sendQuery("SELECT version FROM lines WHERE cart_id = 1 AND id = 1 FOR UPDATE NOWAIT");
+
+        assertThat(other.awaitResult()).isEqualTo(Integer.toString(version));
+        assertThat(writer.hasResponse()).isFalse();
+        writer.cancelStatement();
+        assertThat(writer.awaitResult()).isEmpty();
+    }
+
+    @Test
     void showsWhichReplicasABuildWaitsFor() {
         isWriting = false;
         cluster.executeSql(0, "INSERT INTO unviewed SELECT n FROM generate_series(1, 50) n");
@@ -126,6 +165,27 @@ class BackpressureSimulationTest {
                         "SELECT concat_ws(' ', view_name, role, count(*), sum(rows_done), bool_and(is_done)::text)"
                                 + " FROM lockstep.build_progress GROUP BY view_name, role ORDER BY role"))
                 .containsExactly("built projector 1 50 true", "built view 3 0 false");
+    }
+
+    private void createFlatJoin() {
+        isWriting = false;
+        new ScriptedSession(cluster, 0)
+                .execute(
+                        "CREATE TABLE lines (cart_id int, id bigint, product_id int, version bigint, PRIMARY KEY (cart_id, id))",
+                        "CREATE TABLE products (id int PRIMARY KEY, name text)",
+                        "INSERT INTO products VALUES (1, 'a')",
+                        "INSERT INTO lines SELECT 1, n, 1, 0 FROM generate_series(1, 500) n",
+                        """
+                        CREATE MATERIALIZED VIEW named_lines WITH (join_strategy = 'flat') AS
+                        SELECT l.id, l.version, p.name FROM lines l JOIN products p ON p.id = l.product_id
+                        """);
+    }
+
+    private void repeatWrite(SqlClient client, String sql) {
+        client.execute(List.of(new SqlClient.Statement(sql, ++lastRowId)), true, SqlClient.NO_TIMEOUT, response -> {
+            outcomes.add(response.isSuccess() ? "committed" : response.sqlState());
+            simulation.schedule(MILLISECONDS.toNanos(150), () -> repeatWrite(client, sql));
+        });
     }
 
     private long queryLong(String sql) {
