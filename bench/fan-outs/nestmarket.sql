@@ -8,6 +8,13 @@
 -- page: history 20000 SELECT * FROM order_history WHERE customer_id = :key ORDER BY order_id DESC LIMIT 20;
 -- page: dashboard 1500 SELECT * FROM seller_dashboard WHERE seller_id = :key ORDER BY order_id DESC LIMIT 20;
 
+-- Every cart holds the best seller and two other products.
+SET lockstep.atomicity = 'per_key';
+CREATE TABLE cart_items (customer_id bigint, product_id bigint, quantity integer, PRIMARY KEY (customer_id, product_id));
+INSERT INTO cart_items SELECT customer_id, 1 + line * (1 + customer_id % 5000), 1 + line FROM customers, generate_series(0, 2) line;
+
+-- One transaction builds the views side by side, and no implicit index that a declared one replaces.
+BEGIN;
 CREATE MATERIALIZED VIEW seller_order_value AS
 SELECT o.seller_id, sum(o.quantity * p.price_cents) AS current_value_cents
 FROM orders o JOIN products p USING (product_id)
@@ -25,12 +32,8 @@ FROM orders o JOIN products p USING (product_id)
 WHERE o.paid_cents > o.quantity * p.price_cents;
 CREATE INDEX ON price_drops (customer_id, order_id DESC);
 
--- Every cart holds the best seller and two other products.
-SET lockstep.atomicity = 'per_key';
-CREATE TABLE cart_items (customer_id bigint, product_id bigint, quantity integer, PRIMARY KEY (customer_id, product_id));
-INSERT INTO cart_items SELECT customer_id, 1 + line * (1 + customer_id % 5000), 1 + line FROM customers, generate_series(0, 2) line;
-
 CREATE MATERIALIZED VIEW cart_total AS
 SELECT c.customer_id, sum(c.quantity * p.price_cents) AS total_cents
 FROM cart_items c JOIN products p USING (product_id)
 GROUP BY c.customer_id;
+COMMIT;

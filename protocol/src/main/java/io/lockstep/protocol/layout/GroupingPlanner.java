@@ -110,7 +110,8 @@ final class GroupingPlanner {
         boolean storesFallibleColumn = IntStream.range(0, base.spineColumnCount())
                 .anyMatch(column -> !keyColumns.contains(column)
                         && !identityColumns.contains(column)
-                        && Fallibility.CURRENT.canFail(base.spine().expressions().get(column)));
+                        && Fallibility.CURRENT.canFail(
+                                base.spine().expressions().get(column)));
         boolean usesLookup = hasFilter() || joinedValues.stream().anyMatch(key -> LookupJoins.usesLookup(base, key));
         return usesLookup
                 && !storesFallibleColumn

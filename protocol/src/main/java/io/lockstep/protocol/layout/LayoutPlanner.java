@@ -54,8 +54,9 @@ final class LayoutPlanner {
             boolean isFlat,
             int viewPartitionCount,
             FallibleExpressions fallibleExpressions) {
-        Factorisation factorisation =
-                isFlat ? Factorisation.ofFlat(query) : Factoriser.factorise(query, listKeyColumns(query, keys), fallibleExpressions.fallibility);
+        Factorisation factorisation = isFlat
+                ? Factorisation.ofFlat(query)
+                : Factoriser.factorise(query, listKeyColumns(query, keys), fallibleExpressions.fallibility);
         return new LayoutPlanner(factorisation, fallibleExpressions).buildLayout(keys, viewPartitionCount);
     }
 

@@ -91,7 +91,8 @@ class IndexLayoutTest {
 
     @Test
     void layoutOfEarlierReleasesKeepsAKeyWithADivisionFlat() {
-        assertThat(describeLayout("SELECT o.id % 10 AS digit, p.name FROM orders o JOIN products p ON p.id = o.product_id", 0, 1))
+        assertThat(describeLayout(
+                        "SELECT o.id % 10 AS digit, p.name FROM orders o JOIN products p ON p.id = o.product_id", 0, 1))
                 .containsExactly("Flat columns (from orders, products): digit, name");
     }
 

@@ -126,7 +126,8 @@ class SkewedViewsIT {
                 }
             }
         }
-        sidesByThreshold.forEach((threshold, sides) -> assertThat(sides).as("%s", threshold).contains("<>", "><"));
+        sidesByThreshold.forEach(
+                (threshold, sides) -> assertThat(sides).as("%s", threshold).contains("<>", "><"));
         for (RandomView view : views) {
             assertThat(DatabasePair.queryRows(
                             connection, "SELECT lockstep.verify('" + view.name + "') ->> 'mismatch_count'"))

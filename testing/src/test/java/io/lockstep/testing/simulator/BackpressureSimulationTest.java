@@ -112,7 +112,9 @@ class BackpressureSimulationTest {
     void largeTransactionsKeepTheLagOfAFlatJoinBounded() {
         createFlatJoin();
         simulation.network().setInterceptor(new FrameThrottle(simulation, NANOS_PER_CHANGE / 5));
-        repeatWrite(new SqlClient(cluster, 0), "INSERT INTO lines SELECT 1, n, 1, 0 FROM generate_series($1 * 500 + 1, $1 * 500 + 500) n");
+        repeatWrite(
+                new SqlClient(cluster, 0),
+                "INSERT INTO lines SELECT 1, n, 1, 0 FROM generate_series($1 * 500 + 1, $1 * 500 + 500) n");
 
         simulation.runFor(Duration.ofSeconds(30));
         outcomes.clear();
