@@ -37,8 +37,10 @@ run_mix() {
 }
 
 load_data() {
+  local option=
+  [[ -z $JOIN_STRATEGY ]] || option=" WITH (join_strategy = '$JOIN_STRATEGY')"
   run_client "$lockstep" bench load --customers "$CUSTOMERS" --products "$PRODUCTS" --views-last >/dev/null
-  sed -E "s/^(CREATE MATERIALIZED VIEW \w+)/\1${JOIN_STRATEGY:+ WITH (join_strategy = '$JOIN_STRATEGY')}/" \
+  sed -E "s/^(CREATE MATERIALIZED VIEW \w+)/\1$option/" \
     "$bench/fan-outs/nestmarket.sql" | psql "$LOCKSTEP_URL" --quiet --set ON_ERROR_STOP=1
 }
 
