@@ -1,5 +1,11 @@
 package io.lockstep.gateway.query;
 
+import io.lockstep.protocol.shard.ShardPlan;
+import io.lockstep.protocol.shard.ConstraintPlan;
+import io.lockstep.gateway.transaction.ShardCall;
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Sets;
+import io.lockstep.protocol.cluster.Cut;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -32,7 +38,7 @@ import java.util.stream.Stream;
 /**
  * One execution of a {@link LockingQuery}. It reads candidates without a lock, locks as many as the LIMIT still needs, and reads those
  * again under their locks. So a row of the result is locked and current, and one that no longer matches gives way to the next.
- * A row that is missing under the lock may have moved to another shard key value, which a further scan finds.
+ * If {@link MoveChecks} show that a row has left a candidate for another shard key value, a further scan finds it.
  */
 final class LockingRead {
     /** Candidates beyond the LIMIT, so that a few locked or changed ones do not need another scan. */
@@ -57,8 +63,8 @@ final class LockingRead {
     private final Object[] parameters;
     private final Deque<Candidate> pendingCandidates = new ArrayDeque<>();
 
-    /** Has each candidate once for every row that the first scan to find it returned for it. */
-    private final Multiset<List<ByteKey>> seenCandidates = HashMultiset.create();
+    /** The candidates that are pending, have been skipped, or have rows in the result. */
+    private final Set<List<ByteKey>> seenCandidates = new HashSet<>();
 
     /** The shard key values that this execution has locked, and under which it has found no row. */
     private final Set<ByteKey> unusedKeys = new HashSet<>();
@@ -68,6 +74,9 @@ final class LockingRead {
     private long requiredRowCount;
     private long scanRowCount;
     private boolean hasAllCandidates;
+
+    /** The cut of the scan for {@link #pendingCandidates}, or null if the query names their value. */
+    private @Nullable Cut scanCut;
 
     LockingRead(Session session, PreparedLockingQuery query, Object[] parameters) {
         this.session = session;
@@ -97,11 +106,14 @@ final class LockingRead {
     }
 
     private LoopFuture<Void> scanCandidates() {
+        StatementContext context = new StatementContext(session, ObjectArrays.concat(parameters, (Object) scanRowCount));
         return query.candidates()
-                .collectRows(session, ObjectArrays.concat(parameters, (Object) scanRowCount))
+                .open(context)
+                .thenCompose(source -> RowSources.collectRows(session, source))
                 .thenCompose(found -> SessionWork.compute(
                         session, () -> found.stream().map(Candidate::of).toList()))
                 .thenCompose(found -> {
+                    scanCut = context.getScanCut();
                     hasAllCandidates = found.size() < scanRowCount;
                     scanRowCount = LongMath.saturatedMultiply(scanRowCount, SCAN_GROWTH_FACTOR);
                     addCandidates(found);
@@ -110,11 +122,8 @@ final class LockingRead {
     }
 
     private void addCandidates(List<Candidate> found) {
-        List<Candidate> unseen = found.stream()
-                .filter(candidate -> candidate.values[0] != null && !seenCandidates.contains(candidate.keys))
-                .toList();
-        for (Candidate candidate : unseen) {
-            if (seenCandidates.add(candidate.keys, 1) == 0) {
+        for (Candidate candidate : found) {
+            if (candidate.values[0] != null && seenCandidates.add(candidate.keys)) {
                 pendingCandidates.add(candidate);
             }
         }
@@ -131,15 +140,20 @@ final class LockingRead {
         while (!pendingCandidates.isEmpty() && batch.size() < requiredRowCount - rows.size()) {
             batch.add(pendingCandidates.remove());
         }
-        enqueueLocks(batch);
+        List<ShardCall> moveChecks = enqueueLocks(batch);
         LoopFuture<List<Candidate>> locking = definition.waitPolicy() == WaitPolicy.WAIT
                 ? getRows().flush().thenApply(_ -> batch)
                 : getRows().flushWithoutWaiting().thenApply(refusedKeys -> removeRefused(batch, refusedKeys));
         return locking.thenCompose(locked -> locked.isEmpty() ? LoopFuture.DONE : recheckCandidates(locked))
-                .thenRun(this::releaseUnusedKeys);
+                .thenRun(() -> {
+                    hasAllCandidates &= moveChecks.stream().noneMatch(check -> check.hasSucceeded() && check.countRows() > 0);
+                    releaseUnusedKeys();
+                });
     }
 
-    private void enqueueLocks(List<Candidate> batch) {
+    /** Returns the checks for moved rows that follow the locks. */
+    private List<ShardCall> enqueueLocks(List<Candidate> batch) {
+        List<ShardCall> moveChecks = new ArrayList<>();
         List<Candidate> ordered = new ArrayList<>(batch);
         if (!definition.isOrdered()) {
             // Scans return the shards in any order, which must not cause a deadlock between two runs of one query.
@@ -160,7 +174,14 @@ final class LockingRead {
                 });
             }
             LockedRows.enqueueLocks(session, query.catalog(), table.table(), keys);
+            if (scanCut != null) {
+                ShardPlan plan = ShardPlan.ofConstraint(
+                        query.catalog(), new ConstraintPlan.CheckMoves(table.table().id(), /* failsOnMove= */ false));
+                moveChecks.addAll(
+                        MoveChecks.enqueueChecks(session, scanCut, keys, packed -> ShardCall.ofQuery(plan, packed)));
+            }
         }
+        return moveChecks;
     }
 
     private List<Candidate> removeRefused(List<Candidate> batch, Set<ByteKey> refusedKeys) {
@@ -200,10 +221,8 @@ final class LockingRead {
                                                 Arrays.copyOfRange(row, row.length - keyCount, row.length)))
                                         .toList())
                         .thenAccept(sources -> {
-                            Multiset<List<ByteKey>> rowCounts =
-                                    HashMultiset.create(Lists.transform(sources, Candidate::keys));
-                            hasAllCandidates &= lockedKeys.stream()
-                                    .allMatch(keys -> rowCounts.count(keys) >= seenCandidates.count(keys));
+                            // A row may move to a candidate whose lock is released.
+                            seenCandidates.removeAll(Sets.difference(lockedKeys, Set.copyOf(Lists.transform(sources, Candidate::keys))));
                             for (int index = 0; index < found.size(); index++) {
                                 if (lockedKeys.contains(sources.get(index).keys)) {
                                     Object[] row = found.get(index);

@@ -126,10 +126,16 @@ public final class PreparedQuery {
 
     /** Starts an execution. It fails with {@link ShardResult#STALE_PLAN} if the statement must be planned again. */
     public LoopFuture<RowSource> open(Session session, Object[] parameters) {
+        return open(new StatementContext(session, parameters));
+    }
+
+    /** Like {@link #open(Session, Object[])}, for a caller that needs {@link StatementContext#getScanCut}. */
+    public LoopFuture<RowSource> open(StatementContext context) {
+        Session session = context.session();
         if (isSingleRow()) {
-            return evaluateSingleRow(session, parameters).thenApply(row -> RowSource.of(List.<Object[]>of(row)));
+            return evaluateSingleRow(session, context.parameters())
+                    .thenApply(row -> RowSource.of(List.<Object[]>of(row)));
         }
-        StatementContext context = new StatementContext(session, parameters);
         if (!hasSideEffects) {
             return context.listLockedResults().isEmpty()
                     ? openSource(context)
@@ -274,6 +280,7 @@ public final class PreparedQuery {
             rows.close();
             throw new SqlException(ShardResult.STALE_PLAN);
         }
+        context.setScanCut(snapshot.cut());
         session.token().addReadCut(snapshot.cut().number());
         return scansAllShards
                 ? new TableScanLease(

@@ -1,5 +1,6 @@
 package io.lockstep.gateway.query;
 
+import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
@@ -54,6 +55,7 @@ public final class StatementContext implements EvaluationContext {
 
     private int replayedReadCount;
     private boolean isCostly;
+    private @Nullable Cut scanCut;
     private @Nullable WideRowMemory wideRowMemory;
     private @Nullable Map<String, LoopFuture<List<Object[]>>> systemRowsByName;
     private @Nullable LoopFuture<List<SessionStatus>> clusterSessions;
@@ -72,6 +74,15 @@ public final class StatementContext implements EvaluationContext {
     /** Returns the rows of the statement's queries with FOR UPDATE. */
     Collection<List<Object[]>> listLockedResults() {
         return lockedResults.values();
+    }
+
+    void setScanCut(Cut cut) {
+        scanCut = cut;
+    }
+
+    /** Returns the cut at which the opened query reads tables, or null if it reads them from their leaders. */
+    public @Nullable Cut getScanCut() {
+        return scanCut;
     }
 
     public Session session() {

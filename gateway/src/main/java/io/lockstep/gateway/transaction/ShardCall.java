@@ -49,9 +49,9 @@ public final class ShardCall extends ShardStatement implements WriteOutcome {
         return new ShardCall(plan, parameters, rows, isPartial, replanner);
     }
 
-    /** Returns a {@link io.lockstep.protocol.shard.ConstraintPlan.CheckReferences}, whose failure is that of no earlier statement. */
-    public static ShardCall ofDeferredCheck(ShardPlan plan, Replanner replanner) {
-        ShardCall call = new ShardCall(plan, new byte[0], null, false, replanner);
+    /** Returns a check of earlier writes, whose failure is that of no earlier statement. */
+    public static ShardCall ofDeferredCheck(ShardPlan plan, byte[] parameters, Replanner replanner) {
+        ShardCall call = new ShardCall(plan, parameters, null, false, replanner);
         call.isDeferredCheck = true;
         return call;
     }

@@ -16,11 +16,6 @@ record CombinedOutcome(List<ShardCall> calls, long bulkRowCount) implements Writ
         return new CombinedOutcome(ImmutableList.copyOf(Iterables.concat(calls, addedCalls)), bulkRowCount);
     }
 
-    /** Returns whether the statement has calls, and has committed no row outside them. */
-    boolean hasOnlyCalls() {
-        return !calls.isEmpty() && bulkRowCount == 0;
-    }
-
     @Override
     public boolean hasSucceeded() {
         return calls.stream().allMatch(ShardCall::hasSucceeded);

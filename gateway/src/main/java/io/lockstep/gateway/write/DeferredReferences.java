@@ -51,16 +51,12 @@ final class DeferredReferences {
         if (child == null) {
             return LoopFuture.DONE;
         }
-        ShardCall.Replanner planner = current -> {
-            if (current.findTable(childId) == null) {
-                throw PreparedWrite.createSchemaChangeError();
-            }
-            return ShardPlan.ofConstraint(current, new ConstraintPlan.CheckReferences(childId, key.name()));
-        };
+        ShardCall.Replanner planner =
+                InternalStatements.createPlanner(new ConstraintPlan.CheckReferences(childId, key.name()));
         ShardPlan plan = planner.replan(catalog);
         RowParticipant rows = session.coordinator().rows();
         Runnable enqueueChecks = () -> rows.listUncheckedKeys(childId)
-                .forEach(partKey -> rows.enqueue(partKey, ShardCall.ofDeferredCheck(plan, planner)));
+                .forEach(partKey -> rows.enqueue(partKey, ShardCall.ofDeferredCheck(plan, new byte[0], planner)));
         int[] parentIds = {key.parentTableId()};
         if (key.isLocal(child) || rows.countParts() == 1 || !rows.mayHaveChangedParents(parentIds)) {
             enqueueChecks.run();

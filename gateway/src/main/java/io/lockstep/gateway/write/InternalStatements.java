@@ -1,5 +1,8 @@
 package io.lockstep.gateway.write;
 
+import io.lockstep.protocol.shard.ShardPlan;
+import io.lockstep.protocol.shard.ConstraintPlan;
+import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.ExpiredCuts;
 import io.lockstep.gateway.session.Session;
@@ -14,6 +17,15 @@ import java.util.function.Predicate;
 /** Runs the statements that a gateway plans for a constraint. The client's statement cannot start over once they run. */
 final class InternalStatements {
     private InternalStatements() {}
+
+    static ShardCall.Replanner createPlanner(ConstraintPlan constraint) {
+        return catalog -> {
+            if (catalog.findTable(constraint.tableId()) == null) {
+                throw PreparedWrite.createSchemaChangeError();
+            }
+            return ShardPlan.ofConstraint(catalog, constraint);
+        };
+    }
 
     /** Passes the published catalog to {@code attempt}, and again if that or a cut is outdated before {@code attempt} has queued a write. */
     static LoopFuture<Void> runWithCurrentCatalog(Session session, Function<Catalog, LoopFuture<Void>> attempt) {

@@ -1,5 +1,6 @@
 package io.lockstep.gateway.write;
 
+import io.lockstep.gateway.query.StatementContext;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -69,7 +70,7 @@ public final class PreparedWrite implements BatchedWrite {
     private final @Nullable ComputedParameters computedParameters;
     private final @Nullable PreparedQuery source;
     private final @Nullable WriteLocks locks;
-    private final boolean canScanAgain;
+    private final ScanningWrite.@Nullable Check moveCheck;
     private final GlobalConstraints constraints;
     private final ConstraintEnforcer enforcer;
     private final @Nullable GlobalUpsert globalUpsert;
@@ -130,7 +131,7 @@ public final class PreparedWrite implements BatchedWrite {
         locks = command.lockKeys() == null || reads == null
                 ? null
                 : new WriteLocks(catalog, table, reads, command.lockKeys());
-        canScanAgain = locks == null && ScanningWrite.canScanAgain(command);
+        moveCheck = ScanningWrite.Check.prepare(catalog, command);
         constraints = findConstraints(catalog, plan);
         enforcer = new ConstraintEnforcer(catalog, constraints);
         isPart = partCompletion != null;
@@ -168,7 +169,7 @@ public final class PreparedWrite implements BatchedWrite {
         checkTarget(session);
         session.transaction().isolation().recordWrite();
         var _ = deferKeys(session);
-        return (completion != null || shardKeyUpdate != null || locks != null)
+        return (completion != null || shardKeyUpdate != null || locks != null || moveCheck != null)
                         && session.transaction().isSingleStatement()
                 ? RestartableWrite.execute(session, shardPlan.catalogVersion(), () -> executeOnce(session, parameters))
                 : executeOnce(session, parameters);
@@ -189,20 +190,22 @@ public final class PreparedWrite implements BatchedWrite {
         if (source == null && computedParameters == null) {
             return enqueueWrite(session, parameters.toByteArray());
         }
-        boolean isSingleStatement = session.transaction().isSingleStatement();
-        Function<@Nullable LockingWrite, LoopFuture<WriteOutcome>> body;
-        if (source != null) {
-            Object[] values = parameters.decode();
-            if (canScanAgain && session.transaction().isolation().allowsSeveralKeys()) {
-                return ScanningWrite.execute(
-                        session, needsResults(), () -> writeSourceRows(session, values, null, isSingleStatement));
-            }
-            body = locking -> writeSourceRows(session, values, locking, isSingleStatement);
-        } else {
+        if (source == null) {
             byte[] packed = parameters.toByteArray();
-            body = locking -> writeComputedRow(session, packed, locking);
+            return runWithLocks(session, parameters::decode, locking -> writeComputedRow(session, packed, locking));
         }
-        return locks == null ? body.apply(null) : LockingWrite.execute(session, locks, parameters.decode(), body);
+        boolean isSingleStatement = session.transaction().isSingleStatement();
+        Object[] values = parameters.decode();
+        Function<@Nullable ScanningWrite, LoopFuture<WriteOutcome>> attempt = scanning -> runWithLocks(
+                session, () -> values, locking -> writeSourceRows(session, values, locking, scanning, isSingleStatement));
+        return moveCheck == null ? attempt.apply(null) : ScanningWrite.execute(session, moveCheck, attempt);
+    }
+
+    private LoopFuture<WriteOutcome> runWithLocks(
+            Session session,
+            Supplier<Object[]> parameters,
+            Function<@Nullable LockingWrite, LoopFuture<WriteOutcome>> body) {
+        return locks == null ? body.apply(null) : LockingWrite.execute(session, locks, parameters.get(), body);
     }
 
     void checkTarget(Session session) {
@@ -212,13 +215,18 @@ public final class PreparedWrite implements BatchedWrite {
     }
 
     private LoopFuture<WriteOutcome> writeSourceRows(
-            Session session, Object[] parameters, @Nullable LockingWrite locking, boolean isSingleStatement) {
+            Session session, Object[] parameters, @Nullable LockingWrite locking, @Nullable ScanningWrite scanning, boolean isSingleStatement) {
+        StatementContext context = new StatementContext(session, parameters);
         return SessionWork.compute(session, () -> usedParameters.encodeValues(parameters))
                 .thenCompose(packed -> requireNonNull(source)
-                        .open(session, parameters)
+                        .open(context)
                         .thenCompose(rows -> new RowStreamWriter(
                                         session, this, parameters, packed, locking, isSingleStatement)
-                                .writeAll(rows)));
+                                .writeAll(rows, keys -> {
+    if (scanning != null && context.getScanCut() != null) {
+        scanning.enqueueChecks(context.getScanCut(), keys);
+    }
+})));
     }
 
     private LoopFuture<WriteOutcome> writeComputedRow(Session session, byte[] packed, @Nullable LockingWrite locking) {

@@ -119,12 +119,7 @@ final class ReferentialActions {
                 .mapToLong(key -> FENCED_KEY_OVERHEAD_BYTES + key.encoded.bytes().length)
                 .sum();
         byte[] packedKeys = constraints.addFencedBytes(byteCount) > MAX_FENCED_BYTES ? null : packKeys(keys);
-        ShardCall.Replanner planner = current -> {
-            if (current.findTable(parent.id()) == null) {
-                throw PreparedWrite.createSchemaChangeError();
-            }
-            return ShardPlan.ofConstraint(current, new ConstraintPlan.FenceKeys(parent.id()));
-        };
+        ShardCall.Replanner planner = InternalStatements.createPlanner(new ConstraintPlan.FenceKeys(parent.id()));
         ShardPlan plan = planner.replan(catalog);
         rows.recordRemovedParents();
         return rows.flush().thenCompose(_ -> {

@@ -1,5 +1,6 @@
 package io.lockstep.gateway.write;
 
+import java.util.function.Consumer;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.primitives.Ints;
 import io.lockstep.gateway.async.Futures;
@@ -73,6 +74,11 @@ final class RowStreamWriter {
     /** A key of each part whose last call left the statement open. */
     private final Set<ByteKey> openKeys = new LinkedHashSet<>();
 
+    /** A key of each part that has a call. */
+    private final Set<ByteKey> writtenKeys = new LinkedHashSet<>();
+
+    private Consumer<Set<ByteKey>> queueListener = _ -> {};
+
     private final @Nullable UpsertKeys upsertKeys;
     private final GlobalUpsert.@Nullable Execution globalUpsert;
     /** Whether the rows of one shard key value affect each other, so that a bulk write must not divide them. */
@@ -129,7 +135,9 @@ final class RowStreamWriter {
         this.maxBufferedRows = allowsBulk && !isHiddenLoad ? tuning.autocommitBufferRows() : tuning.blockBufferRows();
     }
 
-    LoopFuture<WriteOutcome> writeAll(RowSource source) {
+    /** Unless rows commit in batches, {@code onQueued} gets a key of each written part after the last write, and may add calls. */
+    LoopFuture<WriteOutcome> writeAll(RowSource source, Consumer<Set<ByteKey>> onQueued) {
+        queueListener = onQueued;
         LoopShare loopShare = new LoopShare(session);
         return RowSources.forEachPage(session, source, rows -> addPage(new RowPage(rows, false), loopShare))
                 .thenCompose(_ -> finish())
@@ -293,7 +301,13 @@ final class RowStreamWriter {
     }
 
     private LoopFuture<WriteOutcome> finishInTransaction() {
-        return enqueueLastCalls().thenCompose(_ -> write.finishCalls(session, calls));
+        return enqueueLastCalls().thenCompose(_ -> {
+            if (bulkWriter == null && !hasEndedPart) {
+                queueListener.accept(writtenKeys);
+            }
+            writtenKeys.clear();
+            return write.finishCalls(session, calls);
+        });
     }
 
     private LoopFuture<Void> enqueueLastCalls() {
@@ -368,6 +382,7 @@ final class RowStreamWriter {
     }
 
     private void enqueueCall(ByteKey shardKey, byte[] packedRows, boolean isPartial) {
+        writtenKeys.add(shardKey);
         calls.add(write.createRowsCall(parameters, packedRows, isPartial));
         session.transaction().enqueue(shardKey, calls.getLast());
     }

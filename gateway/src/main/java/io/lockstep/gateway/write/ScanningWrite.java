@@ -1,75 +1,101 @@
 package io.lockstep.gateway.write;
 
+import java.util.List;
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.query.MoveChecks;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.TransactionIsolation;
+import io.lockstep.gateway.transaction.RowParticipant;
+import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.gateway.transaction.WriteOutcome;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.ConstraintPlan;
+import io.lockstep.protocol.shard.ShardPlan;
+import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;
-import io.lockstep.sql.expression.Expression;
-import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
-import java.util.function.Supplier;
+import io.lockstep.storage.ByteKey;
+import java.util.Collection;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One execution of an UPDATE or DELETE that scans for its shard key values before it locks them. Meanwhile another transaction can move a
- * row to another value. So an attempt that has found values and changed no row, and thus had no effect, scans again.
+ * row to another value. So an attempt ends with {@link MoveChecks}, and is undone and repeated if one fails.
  */
 final class ScanningWrite {
-    /** Bounds the scans of a statement whose rows other transactions keep taking first. */
-    private static final int MAX_ATTEMPT_COUNT = 8;
+    /** Later attempts keep their locks, so that no row can leave those values again. That risks a deadlock with a row that returns. */
+    private static final int OPTIMISTIC_ATTEMPT_COUNT = 2;
+
+    private static final int MAX_ATTEMPT_COUNT = 16;
+
+    /** The check of one prepared statement. */
+    record Check(ShardCall.Replanner planner, ShardPlan plan) {
+        /** Returns null unless {@code command} scans its table for the rows that it changes. */
+        static @Nullable Check prepare(Catalog catalog, Command.Write command) {
+            Plan source = command.source();
+            int tableId = command.plan().tableId();
+            if (source == null || command.plan().findFilter() == null || !Plans.scansTable(source, tableId)) {
+                return null;
+            }
+            ShardCall.Replanner planner =
+                    InternalStatements.createPlanner(new ConstraintPlan.CheckMoves(tableId, /* failsOnMove= */ true));
+            return new Check(planner, planner.replan(catalog));
+        }
+    }
 
     private final Session session;
-    private final boolean isFlushedByBody;
-    private final Supplier<LoopFuture<WriteOutcome>> body;
+    private final Check check;
+    private final Function<ScanningWrite, LoopFuture<WriteOutcome>> body;
+    private final boolean isSingleStatement;
     private final long initialProgress;
+    private int[] savepoint = {};
     private int attemptCount;
+    private List<ShardCall> checkCalls = List.of();
 
-    private ScanningWrite(Session session, boolean isFlushedByBody, Supplier<LoopFuture<WriteOutcome>> body) {
+    private ScanningWrite(Session session, Check check, Function<ScanningWrite, LoopFuture<WriteOutcome>> body) {
         this.session = session;
-        this.isFlushedByBody = isFlushedByBody;
+        this.check = check;
         this.body = body;
+        isSingleStatement = session.transaction().isSingleStatement();
         initialProgress = session.progress();
     }
 
-    /** Returns whether {@code command} scans its table for its rows, with a condition that may be evaluated again. */
-    static boolean canScanAgain(Command.Write command) {
-        Plan source = command.source();
-        Expression filter = command.plan().findFilter();
-        return source != null
-                && filter != null
-                && !Expressions.isVolatile(filter)
-                && !Expressions.callsVolatileFunction(source)
-                && Plans.scansTable(source, command.plan().tableId());
+    /** {@code body} calls {@link #enqueueChecks} after its last write, unless it has committed rows. */
+    static LoopFuture<WriteOutcome> execute(
+            Session session, Check check, Function<ScanningWrite, LoopFuture<WriteOutcome>> body) {
+        ScanningWrite write = new ScanningWrite(session, check, body);
+        return write.getRows().flush().thenCompose(_ -> {
+            write.savepoint = write.getRows().createSavepoint();
+            return write.runAttempt();
+        });
     }
 
-    /** With {@code isFlushedByBody}, an outcome of {@code body} has unsent calls only if it has changed rows. */
-    static LoopFuture<WriteOutcome> execute(
-            Session session, boolean isFlushedByBody, Supplier<LoopFuture<WriteOutcome>> body) {
-        return new ScanningWrite(session, isFlushedByBody, body).runAttempt();
+    void enqueueChecks(Cut scanCut, Collection<ByteKey> shardKeys) {
+        checkCalls = MoveChecks.enqueueChecks(
+                        session, scanCut, shardKeys, packed -> ShardCall.ofDeferredCheck(check.plan, packed, check.planner));
     }
 
     private LoopFuture<WriteOutcome> runAttempt() {
         attemptCount++;
-        boolean isSingleStatement = session.transaction().isSingleStatement();
-        return body.get().thenCompose(outcome -> {
-            if (!((CombinedOutcome) outcome).hasOnlyCalls()) {
-                return LoopFuture.completedFuture(outcome);
-            }
-            return awaitRowCount(outcome, isSingleStatement)
-                    .thenCompose(
-                            _ -> outcome.hasSucceeded() && outcome.countRows() == 0 && attemptCount < MAX_ATTEMPT_COUNT
-                                    ? retry()
-                                    : LoopFuture.completedFuture(outcome));
-        });
+        checkCalls = List.of();
+        return Futures.call(() -> body.apply(this))
+                .thenCompose(outcome -> runChecks(outcome).thenApply(_ -> outcome))
+                .exceptionallyCompose(this::retry);
     }
 
     /** A statement that is its whole transaction sends its calls with the commit, which saves a round trip. */
-    private LoopFuture<Void> awaitRowCount(WriteOutcome outcome, boolean isSingleStatement) {
-        if (isFlushedByBody) {
+    private LoopFuture<Void> runChecks(WriteOutcome outcome) {
+        if (checkCalls.stream().allMatch(ShardCall::hasSucceeded)) {
             return LoopFuture.DONE;
         }
-        if (!isSingleStatement) {
-            return session.coordinator().rows().flush();
+        if (!isSingleStatement || !isOptimistic()) {
+            return getRows().flush();
         }
         return session.coordinator().commitStatementPart().thenRun(() -> {
             if (outcome.countRows() > 0) {
@@ -78,9 +104,32 @@ final class ScanningWrite {
         });
     }
 
-    private LoopFuture<WriteOutcome> retry() {
+    private LoopFuture<WriteOutcome> retry(Throwable failure) {
+        if (!Futures.isError(failure, ShardResult.ROW_MOVED)) {
+            return LoopFuture.failedFuture(failure);
+        }
+        if (attemptCount == MAX_ATTEMPT_COUNT) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access, because other transactions changed the shard keys of the statement's rows in each of "
+                            + MAX_ATTEMPT_COUNT + " attempts");
+        }
+        if (isSingleStatement && isOptimistic()) {
+            session.coordinator().abortStatement();
+        } else {
+            TransactionIsolation isolation = session.transaction().isolation();
+            getRows().rollBackTo(savepoint, isolation.locksReads() || (!isOptimistic() && isolation.allowsSeveralKeys()));
+        }
         session.restoreProgress(initialProgress);
         session.restartStatement();
         return runAttempt();
+    }
+
+    private boolean isOptimistic() {
+        return attemptCount <= OPTIMISTIC_ATTEMPT_COUNT;
+    }
+
+    private RowParticipant getRows() {
+        return session.coordinator().rows();
     }
 }

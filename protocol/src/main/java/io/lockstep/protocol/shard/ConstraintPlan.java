@@ -1,6 +1,6 @@
 package io.lockstep.protocol.shard;
 
-/** The statements with which a gateway enforces {@link io.lockstep.sql.plan.GlobalConstraints}. See docs/constraints.md. */
+/** The statements with which a gateway enforces {@link io.lockstep.sql.plan.GlobalConstraints} (docs/constraints.md), and validates its scans. */
 public sealed interface ConstraintPlan {
     int tableId();
 
@@ -28,4 +28,10 @@ public sealed interface ConstraintPlan {
 
     /** Checks the foreign key {@code keyName} for the rows of the table that the shard transaction has written. */
     record CheckReferences(int tableId, String keyName) implements ConstraintPlan {}
+
+    /**
+     * Tests whether a row of the table may have left one of the shard transaction's values for another, after the log index that is the
+     * call's parameter. If so, it fails with {@link ShardResult#ROW_MOVED} or, unless {@code failsOnMove}, has a row count of 1.
+     */
+    record CheckMoves(int tableId, boolean failsOnMove) implements ConstraintPlan {}
 }

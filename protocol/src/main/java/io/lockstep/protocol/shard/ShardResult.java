@@ -38,6 +38,10 @@ public record ShardResult(
     public static final SqlError SCHEMA_CHANGED =
             new SqlError(SqlState.SERIALIZATION_FAILURE, "a table that the transaction used was altered concurrently");
 
+    /** See {@link ConstraintPlan.CheckMoves}. The gateway undoes the statement and scans again. */
+    public static final SqlError ROW_MOVED =
+            new SqlError(SqlState.SERIALIZATION_FAILURE, "a row has changed its shard key since the statement's scan");
+
     private static final SqlError LOCK_NOT_GRANTED =
             new SqlError(SqlState.QUERY_CANCELED, "the statement stopped waiting for its lock");
 

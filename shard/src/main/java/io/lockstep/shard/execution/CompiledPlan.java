@@ -1,5 +1,6 @@
 package io.lockstep.shard.execution;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.shard.ConstraintPlan;
@@ -53,6 +54,10 @@ public final class CompiledPlan {
                 || definition.write() instanceof WritePlan.Update
                 || (definition.constraint() instanceof ConstraintPlan.IndexEntries entries
                         && entries.action() == ConstraintPlan.EntryAction.CLAIM);
+    }
+
+    public @Nullable ConstraintPlan getConstraint() {
+        return definition.constraint();
     }
 
     public PlanSchema schema() {

@@ -22,6 +22,8 @@ final class ConstraintRunners {
                         .filter(reference ->
                                 check.keyName().equals(reference.definition().name()))
                         .forEach(context.execution().rowWriter()::checkWrittenChildren);
+            // It reads the leader's memory, so the event loop evaluates it after the run.
+            case ConstraintPlan.CheckMoves _ -> (_, _) -> {};
         };
     }
 }

@@ -66,7 +66,9 @@ final class RowWriter {
     void delete(CompiledTable table, TableRow row, boolean isMove) {
         updateIndexes(table, row, null);
         long position = execution.writeSet().put(row.key(), row.stored(), null);
-        if (!isMove) {
+        if (isMove) {
+            execution.writeSet().addMoveSource(RecentMoves.hashSource(table.definition().id(), context.shardKey()));
+        } else {
             addParentActions(table, true, position);
         }
         context.reportChange(table, row, null);

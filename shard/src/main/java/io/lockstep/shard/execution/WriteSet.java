@@ -1,5 +1,8 @@
 package io.lockstep.shard.execution;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.shard.RowChangeCursor;
@@ -51,6 +54,10 @@ public final class WriteSet implements RowReader {
 
     private final List<StatementPart> parts = new ArrayList<>();
     private final DeferredActions deferredActions = new DeferredActions();
+
+    /** See {@link RecentMoves#hashSource}. It keeps those of undone statements, which only makes a concurrent scan repeat. */
+    private @Nullable LongSet moveSources;
+
     private @Nullable RowReader source;
     private boolean isSorted;
 
@@ -179,6 +186,7 @@ public final class WriteSet implements RowReader {
     /** Discards the changes, and returns whether the buffers have stayed small enough to keep for another transaction. */
     public boolean clearForReuse() {
         rollbackTo(0);
+        moveSources = null;
         return Math.max(positions.elements().length, statementStarts.elements().length) <= MAX_SMALL_CHANGE_COUNT;
     }
 
@@ -193,6 +201,18 @@ public final class WriteSet implements RowReader {
         return positions.topLong();
     }
 
+    void addMoveSource(long moveSource) {
+        if (moveSources == null) {
+            moveSources = new LongOpenHashSet();
+        }
+        moveSources.add(moveSource);
+    }
+
+    /** Returns the argument for {@link RecentMoves#addMoves}. */
+    public long[] listMoveSources() {
+        return moveSources == null ? LongArrays.EMPTY_ARRAY : moveSources.toLongArray();
+    }
+
     /** Repeats the writes of {@code other}, which has other keys. That one is only read, with cursors of this call. */
     void addWritesOf(WriteSet other, int shardId) {
         RowChangeCursor write = new RowChangeCursor();
@@ -204,6 +224,9 @@ public final class WriteSet implements RowReader {
             WorkMeter.chargeWork(ChangeBuffer.SORT_UNITS_PER_CHANGE + write.changeLength());
             key.setToChange(shardId, write);
             var _ = put(key, write.getBefore(before), write.getAfter(after));
+        }
+        for (long moveSource : other.listMoveSources()) {
+            addMoveSource(moveSource);
         }
     }
 

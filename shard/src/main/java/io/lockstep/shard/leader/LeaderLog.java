@@ -1,5 +1,6 @@
 package io.lockstep.shard.leader;
 
+import io.lockstep.shard.execution.RecentMoves;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.shard.EntryFormat;
@@ -41,6 +42,7 @@ final class LeaderLog {
     private final ReplicatedGroup group;
     private final AppliedState state;
     private final LeaderRows rows;
+    private final RecentMoves moves;
     private final CostlyRequests costlyRequests;
     private final Queue<Waiter> commitWaiters = new ArrayDeque<>();
     private final Queue<Waiter> readWaiters = new ArrayDeque<>();
@@ -56,12 +58,17 @@ final class LeaderLog {
         this.group = group;
         this.state = state;
         this.rows = new LeaderRows(services, state);
+        this.moves = new RecentMoves(group.lastPosition().index());
         this.catalogVersion = state.catalogVersion();
     }
 
     /** Returns the catalog version at the end of the log. */
     long catalogVersion() {
         return catalogVersion;
+    }
+
+    RecentMoves moves() {
+        return moves;
     }
 
     /** Appends a catalog version entry, unless the log has reached {@code version}. */
@@ -93,8 +100,8 @@ final class LeaderLog {
         return index;
     }
 
-    /** Appends the resolve entry of the entry {@code prepareIndex}, which must have been applied if it has committed. */
-    void proposeResolve(long prepareIndex, boolean isCommitted) {
+    /** Appends the resolve entry of the entry {@code prepareIndex}, which must have been applied if it has committed. Returns its index. */
+    long proposeResolve(long prepareIndex, boolean isCommitted) {
         ByteWriter payload = EntryFormat.encodeResolve(
                 prepareIndex,
                 isCommitted
@@ -107,6 +114,7 @@ final class LeaderLog {
             largeProposals.add(new LargeProposal(index, payload.size()));
         }
         rows.addProposal(index, payload);
+        return index;
     }
 
     /** Makes the last proposal, which has {@code index}, count against the admission of writes until it is applied. */

@@ -76,7 +76,7 @@ final class PrepareManager {
                     entry.index(),
                     entry.record(),
                     heldLocks.stream().map(held -> restoreClaim(held, ownerIds)).toList(),
-                    null);
+                    null, null);
         }
         resolveCommittedPrepares();
         List.copyOf(preparesByIndex.values()).forEach(this::startPeriodicQuery);
@@ -110,8 +110,8 @@ final class PrepareManager {
     }
 
     /** Takes ownership of {@code claims}. */
-    void addPrepare(long index, PrepareRecord record, List<LockClaim> claims, @Nullable List<PlanSchema> schemas) {
-        preparesByIndex.put(index, new PreparedTransaction(index, record, claims, schemas));
+    void addPrepare(long index, PrepareRecord record, List<LockClaim> claims, @Nullable List<PlanSchema> schemas, long @Nullable [] moveSources) {
+        preparesByIndex.put(index, new PreparedTransaction(index, record, claims, schemas, moveSources));
         if (cutListener == null) {
             cutListener = services.cluster.addCutListener(services.loop, this::resolveCommittedPrepares);
         }
@@ -266,7 +266,10 @@ final class PrepareManager {
         prepare.isResolved = true;
         prepare.isCommitted = isCommitted;
         preparesByIndex.remove(prepare.index);
-        log.proposeResolve(prepare.index, isCommitted);
+        long resolveIndex = log.proposeResolve(prepare.index, isCommitted);
+        if (isCommitted) {
+            log.moves().addMoves(resolveIndex, prepare.moveSources);
+        }
         // The reads go first, because the next holder of the locks may prepare again.
         List.copyOf(prepare.resolutionWaiters).forEach(waiter -> waiter.complete(isCommitted));
         prepare.claims.forEach(claim -> referenceLocks.release(claim.ownerId));

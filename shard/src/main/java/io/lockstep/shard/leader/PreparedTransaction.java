@@ -24,6 +24,9 @@ final class PreparedTransaction {
     /** The definitions under which its statements ran, or null if another leader ran them. */
     private final @Nullable List<PlanSchema> schemas;
 
+    /** The shard key values that its rows leave, or null if another leader ran its statements. */
+    final long @Nullable [] moveSources;
+
     /** Each completes with whether the entry has committed. */
     final Set<LoopFuture<Boolean>> resolutionWaiters = new LinkedHashSet<>(0);
 
@@ -37,7 +40,8 @@ final class PreparedTransaction {
     /** Built by the first read. */
     private @Nullable NavigableMap<byte[], TableSet> tablesByShardKey;
 
-    PreparedTransaction(long index, PrepareRecord record, List<LockClaim> claims, @Nullable List<PlanSchema> schemas) {
+    PreparedTransaction(long index, PrepareRecord record, List<LockClaim> claims, @Nullable List<PlanSchema> schemas, long @Nullable [] moveSources) {
+        this.moveSources = moveSources;
         this.schemas = schemas;
         this.index = index;
         this.record = record;

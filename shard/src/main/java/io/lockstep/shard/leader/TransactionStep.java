@@ -1,5 +1,7 @@
 package io.lockstep.shard.leader;
 
+import io.lockstep.storage.RowCodec;
+import io.lockstep.protocol.shard.ConstraintPlan;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -289,6 +291,7 @@ final class TransactionStep {
         if (isAborted()) {
             return;
         }
+        checkMoves(execution);
         RemoteReferences references = execution.remoteReferences();
         List<LockId.Rows> blockers = context.referenceLocks.listFenceHolders(
                 transaction.id, operation.options().ownerId(), references);
@@ -318,6 +321,23 @@ final class TransactionStep {
                     execution.failAt(unknown.getFirst().statementIndex(), SqlException.convertFailure(failure));
                     checkSchema(execution);
                 });
+    }
+
+    private void checkMoves(Execution execution) {
+        for (int index = 0; index < execution.results().size(); index++) {
+            if (plans.get(index).getConstraint() instanceof ConstraintPlan.CheckMoves check
+                    && context.log.moves().hasMoveAfter(decodeScanIndex(operation.calls().get(index)), check.tableId(), operation.shardKeys())) {
+                if (check.failsOnMove()) {
+                    execution.failAt(index, ShardResult.ROW_MOVED);
+                } else {
+                    execution.results().set(index, StatementResult.ofRowCount(1));
+                }
+            }
+        }
+    }
+
+    private static long decodeScanIndex(Operation.Call call) {
+        return (Long) requireNonNull(RowCodec.decode(call.parameters(), call.parametersOffset(), call.parametersLength())[0]);
     }
 
     /** Undoes the statements, and runs them again after the first blocker. Its cascade may need the locks of this request meanwhile. */
@@ -456,7 +476,7 @@ final class TransactionStep {
         }
         EntryFormat.HeaderPrefix prefix = commits ? createCommitPrefix() : null;
         if (commits && (!transaction.writeSet.isEmpty() || prefix != null)) {
-            var _ = propose(prefix, results);
+            context.log.moves().addMoves(propose(prefix, results), transaction.writeSet.listMoveSources());
         } else {
             long changeBytes = keepsChanges && error == null ? transaction.writeSet.sizeBytes() : 0;
             context.log.confirm(
@@ -528,7 +548,7 @@ final class TransactionStep {
                         parts.stream().flatMap(part -> part.usedSchemas.stream()))
                 .distinct()
                 .toList();
-        context.prepares.addPrepare(propose(record.toHeaderPrefix(), results), record, claims, schemas);
+        context.prepares.addPrepare(propose(record.toHeaderPrefix(), results), record, claims, schemas, transaction.writeSet.listMoveSources());
         context.services.recycleWriteSet(transaction.writeSet);
         parts.forEach(context.transactions::unregister);
         claims.forEach(context.locks::cancelWait);

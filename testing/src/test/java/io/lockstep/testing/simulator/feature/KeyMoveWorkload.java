@@ -9,9 +9,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** Each session inserts a row and moves it from one shard key value to the next. Every reader must see the row once. */
+/**
+ * Each session inserts a row and moves it from one shard key value to the next. Every reader must see the row once,
+ * and a statement on all rows of a table whose rows move must change each of them once.
+ */
 final class KeyMoveWorkload extends Workload {
     private static final String SCAN_SQL = "SELECT item, owner FROM moved_items ORDER BY owner";
+
+    private static final int COUNTER_COUNT = 4;
+    private static final int COUNTER_OWNER_COUNT = 20;
 
     /** For each inserted item, the lists of owners that it may have in the end. */
     private final Map<Long, List<List<Long>>> possibleOwners = new TreeMap<>();
@@ -24,7 +30,9 @@ final class KeyMoveWorkload extends Workload {
 
     @Override
     List<String> listSchemaStatements() {
-        return List.of("CREATE TABLE moved_items (owner bigint, item bigint, PRIMARY KEY (owner, item))");
+        return List.of(
+                "CREATE TABLE moved_items (owner bigint, item bigint, PRIMARY KEY (owner, item))",
+                "CREATE TABLE moved_counters (owner bigint, counter bigint, total bigint, PRIMARY KEY (owner, counter))");
     }
 
     @Override
@@ -34,6 +42,11 @@ final class KeyMoveWorkload extends Workload {
         }
         context.startClients(2, this::moveNewItem);
         context.startClients(1, this::scanItems);
+        cluster.executeWithRetries(
+                "INSERT INTO moved_counters SELECT g, g, 0 FROM generate_series(1, %d) g ON CONFLICT DO NOTHING"
+                        .formatted(COUNTER_COUNT));
+        context.startClients(1, this::moveCounter);
+        context.startClients(1, this::incrementAllCounters);
     }
 
     @Override
@@ -80,6 +93,38 @@ final class KeyMoveWorkload extends Workload {
                     BlockingClient.requireSuccess(response).tags(),
                     List.of("UPDATE 1"));
             owner = newOwner;
+        }
+    }
+
+    private void moveCounter(BlockingClient client) {
+        client.allowErrors("40P01");
+        for (int i = 0; i < 3; i++) {
+            List<String> rows = client.queryRows(
+                    "UPDATE moved_counters SET owner = $2 WHERE counter = $1 RETURNING counter",
+                    1 + random.nextInt(COUNTER_COUNT),
+                    random.nextInt(COUNTER_OWNER_COUNT));
+            checks.checkEqual(FeatureCheck.KEY_MOVE, client, rows.size(), 1);
+        }
+    }
+
+    private void incrementAllCounters(BlockingClient client) {
+        client.allowErrors("40P01");
+        boolean hasBlock = random.nextBoolean();
+        if (hasBlock) {
+            client.executeSql("BEGIN");
+        }
+        List<String> totals = client.queryRows(
+                simulation.drawBoolean(0.2)
+                        ? "SELECT total FROM moved_counters FOR UPDATE"
+                        : "UPDATE moved_counters SET total = total + 1 RETURNING total");
+        checks.checkCondition(
+                FeatureCheck.KEY_MOVE,
+                totals.size() == COUNTER_COUNT && Set.copyOf(totals).size() == 1,
+                "expected %s equal totals, but a statement on all counters returned %s",
+                COUNTER_COUNT,
+                totals);
+        if (hasBlock) {
+            client.executeSql("COMMIT");
         }
     }
 
