@@ -1,5 +1,8 @@
 package io.lockstep.gateway.write;
 
+import io.lockstep.sql.plan.ConstraintErrors;
+import io.lockstep.sql.catalog.CheckConstraint;
+import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ContiguousSet;
@@ -53,6 +56,7 @@ final class GlobalUpsert {
 
     private final Table table;
     private final Evaluator[] values;
+    private final Evaluator[] checks;
     private final List<GlobalIndex> arbiters;
     private final int maxBatchRowCount;
 
@@ -63,6 +67,7 @@ final class GlobalUpsert {
     private GlobalUpsert(Catalog catalog, WritePlan.Insert plan, List<Index> indexes) {
         table = catalog.getTable(plan.tableId());
         values = ExpressionCompiler.compileAll(plan.values());
+        checks = ExpressionCompiler.compileAll(Lists.transform(table.checks(), CheckConstraint::condition));
         arbiters =
                 indexes.stream().map(index -> new GlobalIndex(catalog, index)).toList();
         // Otherwise an update could release or claim the entry of a later row.
@@ -128,6 +133,20 @@ final class GlobalUpsert {
                 returning);
     }
 
+    /** PostgreSQL checks a proposed row even if it conflicts, in which case no shard gets it. */
+    private void checkRow(Object[] row, StatementContext context) {
+        for (int column : table.listNotNullColumns()) {
+            if (row[column] == null) {
+                throw ConstraintErrors.createNotNullViolation(table, column, row, context.getTimeZone());
+            }
+        }
+        for (int index = 0; index < checks.length; index++) {
+            if (checks[index].evaluate(row, context) instanceof Boolean isSatisfied && !isSatisfied) {
+                throw ConstraintErrors.createCheckViolation(table, table.checks().get(index), row, context.getTimeZone());
+            }
+        }
+    }
+
     /** {@code entries} has an element, perhaps null, for each arbiter. */
     private record ProposedRow(
             byte[] packedRow, byte[] primaryKey, byte[] parameters, List<GlobalIndex.@Nullable Entry> entries) {
@@ -157,8 +176,7 @@ final class GlobalUpsert {
             return SessionWork.compute(session, () -> MeteredRows.decodeRow(parameters, 0, parameters.length))
                     .thenCompose(decoded -> {
                         StatementContext context = new StatementContext(session, decoded);
-                        return context.evaluate(
-                                () -> proposeRow(Evaluator.evaluateAll(values, new Object[0], context), parameters));
+                        return context.evaluate(() -> proposeRow(context, parameters));
                     })
                     .thenCompose(row -> {
                         boolean endsBatch = batch.size() == maxBatchRowCount
@@ -176,7 +194,9 @@ final class GlobalUpsert {
             return writeBatch().thenApply(_ -> new CombinedOutcome(calls, 0));
         }
 
-        private ProposedRow proposeRow(Object[] row, byte[] parameters) {
+        private ProposedRow proposeRow(StatementContext context, byte[] parameters) {
+            Object[] row = Evaluator.evaluateAll(values, new Object[0], context);
+            checkRow(row, context);
             return new ProposedRow(
                     MeteredRows.encodeRow(row),
                     GlobalIndex.packPrimaryKey(table, row),

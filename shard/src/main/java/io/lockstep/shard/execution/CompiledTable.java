@@ -87,10 +87,7 @@ final class CompiledTable {
         this.reportedColumns = reported == null ? new int[0] : Ints.toArray(reported.listColumns());
         this.definition = definition;
         this.primaryKey = Ints.toArray(definition.primaryKey());
-        this.notNullColumns = IntStream.range(0, definition.columns().size())
-                .filter(column -> definition.columns().get(column).isNotNull()
-                        || definition.primaryKey().contains(column))
-                .toArray();
+        this.notNullColumns = definition.listNotNullColumns();
         this.checks = PackedExpression.compileAll(
                 definition.checks().stream().map(CheckConstraint::condition).toList());
         this.missingValues = PackedRow.of(definition.padRow(new Object[0]));

@@ -113,6 +113,12 @@ public record Table(
                 && (index.isComputed() || !index.getColumns().contains(getShardKeyColumn()));
     }
 
+    public int[] listNotNullColumns() {
+        return IntStream.range(0, columns.size())
+                .filter(column -> columns.get(column).isNotNull() || primaryKey.contains(column))
+                .toArray();
+    }
+
     public List<Index> listGlobalIndexes() {
         return localIndexes.stream().filter(this::isGlobal).toList();
     }

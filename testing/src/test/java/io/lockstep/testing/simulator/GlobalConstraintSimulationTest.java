@@ -56,6 +56,22 @@ class GlobalConstraintSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void upsertChecksAProposedRowThatConflicts() {
+        ScriptedSession session = startCluster();
+        session.execute(
+                "CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, name text NOT NULL CHECK (name <> ''))",
+                "INSERT INTO users VALUES (1, 'a', 'Ann')");
+
+        for (String action : List.of("DO NOTHING", "(email) DO UPDATE SET name = 'Bo'")) {
+            assertThat(session.query("INSERT INTO users VALUES (2, 'a', NULL) ON CONFLICT " + action))
+                    .isEqualTo("ERROR 23502");
+            assertThat(session.query("INSERT INTO users VALUES (2, 'b', 'Cy'), (3, 'a', '') ON CONFLICT " + action))
+                    .isEqualTo("ERROR 23514");
+        }
+        assertThat(session.execute("SELECT * FROM users")).isEqualTo("1,a,Ann");
+    }
+
+    @Test
     void upsertTreatsRepeatedValuesAsPostgresqlDoes() {
         ScriptedSession session = startCluster();
         session.execute(USERS, "INSERT INTO users VALUES (1, 'a')");
