@@ -87,17 +87,7 @@ class ShardRecoveryTest {
             cluster.commit(1, "UPDATE counters SET total = total + 1, padding = repeat('x', 100000) WHERE id = 1");
         }
         cluster.commit(1, "UPDATE counters SET padding = repeat('xyz', 900000) WHERE id = 1");
-        simulation.runFor(Duration.ofSeconds(70));
-        ChangeSubscription subscription = new ChangeStreamClient(cluster.clientRuntime, 0, cluster.view, () -> {})
-                .subscribe(ShardCluster.getShardId(1), 0, 1000);
-        simulation.runUntil(subscription::isTruncated, Duration.ofSeconds(10));
-        simulation.node(0).crash();
-        simulation.node(0).restoreStorage(StorageImage.EMPTY);
-        cluster.startNode(0);
-        cluster.awaitCaughtUp();
-        Cut cut = cluster.awaitCut();
-        simulation.node(1).crash();
-        simulation.node(2).crash();
+        Cut cut = refillOnlyReplicaFromSnapshot();
         assertThat(cluster.scan(cut, cluster.getStorageId("counters")).getFirst())
                 .contains(200L, "xyz".repeat(900_000));
     }
@@ -114,11 +104,20 @@ class ShardRecoveryTest {
                             .toArray(String[]::new));
         }
         List<Object[]> expected = cluster.scan(cluster.awaitCut(), cluster.getStorageId("lines"));
+
+        Cut cut = refillOnlyReplicaFromSnapshot();
+
+        assertThat(cluster.scan(cut, cluster.getStorageId("lines")))
+                .hasSize(20_000)
+                .containsExactlyElementsOf(expected);
+    }
+
+    /** Discards the log, lets node 0 return with an empty disk, and stops the others. Returns a cut that node 0 has. */
+    private Cut refillOnlyReplicaFromSnapshot() {
         simulation.runFor(Duration.ofSeconds(70));
         ChangeSubscription subscription = new ChangeStreamClient(cluster.clientRuntime, 0, cluster.view, () -> {})
                 .subscribe(ShardCluster.getShardId(1), 0, 1000);
         simulation.runUntil(subscription::isTruncated, Duration.ofSeconds(10));
-
         simulation.node(0).crash();
         simulation.node(0).restoreStorage(StorageImage.EMPTY);
         cluster.startNode(0);
@@ -126,10 +125,7 @@ class ShardRecoveryTest {
         Cut cut = cluster.awaitCut();
         simulation.node(1).crash();
         simulation.node(2).crash();
-
-        assertThat(cluster.scan(cut, cluster.getStorageId("lines")))
-                .hasSize(20_000)
-                .containsExactlyElementsOf(expected);
+        return cut;
     }
 
     @Test

@@ -132,6 +132,10 @@ final class RandomSchemaChanges {
         }
         columns.addAll(choices.drawSubset(relation.columns(), 3));
         if (isUnique) {
+            // With the shard key in any position the index is local, and otherwise global.
+            if (choices.drawBoolean(0.4)) {
+                columns.add(relation.getShardKey());
+            }
             columns.add(choices.drawElement(relation.getNonKeyColumns()));
         } else if (choices.drawBoolean(0.5)) {
             columns.addAll(relation.getKeyColumns());

@@ -46,6 +46,8 @@ class LockWaitDifferentialIT {
             UPDATE jobs SET state = 2 WHERE id IN (SELECT id FROM jobs WHERE state = 0 ORDER BY id LIMIT 2 FOR UPDATE)
             DELETE FROM jobs WHERE id IN (SELECT id FROM owners WHERE name = 'Ann' FOR UPDATE)
             DELETE FROM jobs WHERE id IN (SELECT id FROM owners WHERE name = 'Ann')
+            UPDATE jobs SET state = 2 WHERE id = (SELECT min(id) FROM jobs WHERE state = 0) RETURNING id
+            UPDATE jobs SET state = 2 WHERE id = (SELECT min(id) FROM jobs WHERE state = 0) AND state = 0 RETURNING id
             UPDATE jobs SET state = state + 10 WHERE state = 0
             UPDATE jobs SET state = (SELECT count(*) FROM jobs WHERE state = 0) WHERE id IN (SELECT id FROM owners WHERE random() < 2)
             UPDATE jobs j SET owner_id = (SELECT length(name) FROM owners WHERE id = j.id) WHERE id <> 3
