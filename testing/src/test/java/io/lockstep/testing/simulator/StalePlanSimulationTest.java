@@ -64,8 +64,6 @@ class StalePlanSimulationTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             INSERT INTO items SELECT k, 2, 30, 40 FROM spare WHERE random() < 2 | ALTER TABLE items ADD c int; ALTER TABLE items DROP a
-            DELETE FROM items WHERE a = 10                   | ALTER TABLE items RENAME TO old; ALTER TABLE spare RENAME TO items
-            UPDATE items SET id = 7 WHERE a = 10             | ALTER TABLE items RENAME a TO c; ALTER TABLE items RENAME b TO a
             INSERT INTO items SELECT k, 2, a, b FROM items WHERE random() < 2 | TRUNCATE items
             DELETE FROM items WHERE k = 1 RETURNING *        | ALTER TABLE items ADD c int; ALTER TABLE items DROP a
             """)
@@ -73,6 +71,29 @@ class StalePlanSimulationTest {
         createItemTables();
 
         assertThat(executeAcrossDdl(ddl, write).sqlState()).isEqualTo("40001");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DELETE FROM items WHERE a = 10       | ALTER TABLE items RENAME TO old; ALTER TABLE spare RENAME TO items | DELETE 1 | old
+            UPDATE items SET id = 7 WHERE a = 10 | ALTER TABLE items RENAME a TO c; ALTER TABLE items RENAME b TO a   | UPDATE 0 | items
+            """)
+    void scanningWriteStartsOverUnderTheNewSchema(String write, String ddl, String expectedTag, String unchangedTable) {
+        createItemTables();
+
+        assertThat(executeAcrossDdl(ddl, write).tags()).containsExactly(expectedTag);
+        assertThat(cluster.executeSql(0, "SELECT * FROM " + unchangedTable)).containsExactly("1,1,10,20");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DELETE FROM items WHERE a = 10       | ALTER TABLE items RENAME TO old; ALTER TABLE spare RENAME TO items
+            UPDATE items SET id = 7 WHERE a = 10 | ALTER TABLE items RENAME a TO c; ALTER TABLE items RENAME b TO a
+            """)
+    void scanningWriteInABlockFailsIfItsRowsWouldChangeTheirMeaning(String write, String ddl) {
+        createItemTables();
+
+        assertThat(executeAcrossDdl(ddl, "BEGIN", write, "COMMIT").sqlState()).isEqualTo("40001");
     }
 
     @ParameterizedTest
