@@ -294,6 +294,7 @@ final class ShardReplica implements StateMachine {
     void onWritten(AppliedState writtenState) {
         if (writtenState.equals(state)) {
             group.setDurableAppliedIndex(state.writtenIndex());
+            countPrepareMemory();
         }
     }
 

@@ -102,12 +102,7 @@ final class LeaderLog {
 
     /** Appends the resolve entry of the entry {@code prepareIndex}, which must have been applied if it has committed. Returns its index. */
     long proposeResolve(long prepareIndex, boolean isCommitted) {
-        ByteWriter payload = EntryFormat.encodeResolve(
-                prepareIndex,
-                isCommitted
-                        ? requireNonNull(state.prepares().findEntry(prepareIndex))
-                                .payload()
-                        : null);
+        ByteWriter payload = EntryFormat.encodeResolve(prepareIndex, isCommitted ? readPrepare(prepareIndex) : null);
         long index = group.propose(payload.array(), 0, payload.size());
         if (payload.size() >= MIN_LARGE_PROPOSAL_BYTES) {
             services.writeSets.forceReserve(payload.size());
@@ -115,6 +110,15 @@ final class LeaderLog {
         }
         rows.addProposal(index, payload);
         return index;
+    }
+
+    private byte[] readPrepare(long index) {
+        try {
+            return state.prepares().readPayload(index, services.store.data(), state.shardId());
+        } catch (StorageException e) {
+            services.store.haltOnFailure(e);
+            throw e;
+        }
     }
 
     /** Makes the last proposal, which has {@code index}, count against the admission of writes until it is applied. */

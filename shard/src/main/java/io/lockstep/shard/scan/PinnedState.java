@@ -1,5 +1,6 @@
 package io.lockstep.shard.scan;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.shard.ShardMessage;
@@ -66,22 +67,23 @@ final class PinnedState {
         this.lastUseNanos = loop.nowNanos();
     }
 
-    /** Reconstructs the rows at {@code index}, which {@code state} has applied. */
-    void load(long index, AppliedState state, ReplicatedGroup group, StateWriter writer) {
+    /** Reconstructs the rows at {@code index}, which {@code state} has applied, plus the changes of {@code resolvedPrepares}, which it has resolved later. */
+    void load(long index, Set<Long> resolvedPrepares, AppliedState state, ReplicatedGroup group, StateWriter writer) {
+        UndoImages images = new UndoImages(state.shardId(), resolvedPrepares);
         List<ChangeView> unwritten = state.unwrittenChanges().listViewsThrough(index);
         long unwrittenBytes =
                 unwritten.stream().mapToLong(ChangeView::estimateDetachedBytes).sum();
-        if (budget.tryRetainChanges(this, state.shardId(), state.writtenIndex(), unwrittenBytes)) {
+        if (resolvedPrepares.isEmpty() && budget.tryRetainChanges(this, state.shardId(), state.writtenIndex(), unwrittenBytes)) {
             unwritten.forEach(view -> changes.add(view.detach()));
             snapshot = store.data().openSnapshot();
-            loadUndo(new UndoImages(state.shardId()), group, index + 1, state.capturedIndex());
+            loadUndo(images, group, index + 1, state.capturedIndex());
             return;
         }
         long snapshotIndex = state.appliedIndex();
         writer.openSnapshot(state, opened -> {
             snapshot = opened;
             releaseIfUnused();
-            loadUndo(new UndoImages(state.shardId()), group, index + 1, snapshotIndex);
+            loadUndo(images, group, index + 1, snapshotIndex);
         });
     }
 

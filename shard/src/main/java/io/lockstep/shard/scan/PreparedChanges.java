@@ -1,5 +1,6 @@
 package io.lockstep.shard.scan;
 
+import java.util.Arrays;
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.replication.EntryView;
 import io.lockstep.replication.ReplicatedGroup;
@@ -23,6 +24,12 @@ final class PreparedChanges {
         this.openPrepares = openPrepares;
         this.group = group;
         this.indexes = indexes;
+    }
+
+    /** Returns whether the log has the entries {@code indexes}, and they have at most {@code maxBytes}. */
+    static boolean canLoad(ReplicatedGroup group, long[] indexes, long maxBytes) {
+        return Arrays.stream(indexes).allMatch(index -> index >= group.firstRetainedIndex())
+                && Arrays.stream(indexes).map(group::getEntryBytes).sum() <= maxBytes;
     }
 
     /** Passes the changes of the applied entries {@code indexes}, usually within the call, or null if the log has dropped one. */
@@ -57,7 +64,7 @@ final class PreparedChanges {
 
     private byte @Nullable [] findPayloadInMemory(long index) {
         OpenPrepares.Entry open = openPrepares.findEntry(index);
-        if (open != null) {
+        if (open != null && open.payload() != null) {
             return open.payload();
         }
         EntryView entry = new EntryView();

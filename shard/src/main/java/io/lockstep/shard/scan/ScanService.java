@@ -1,5 +1,7 @@
 package io.lockstep.shard.scan;
 
+import java.util.Optional;
+import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -32,6 +34,9 @@ public final class ScanService {
     private static final long UNUSED_TIMEOUT_NANOS = SECONDS.toNanos(10);
     private static final long APPLY_POLL_NANOS = MILLISECONDS.toNanos(1);
     private static final int MAX_APPLY_POLL_COUNT = 20;
+
+    /** The prepared changes of one pinned state may take this fraction of the {@link UndoBudget}. */
+    private static final int PREPARE_BUDGET_DIVISOR = 8;
 
     /** What determines the shard's rows at a cut. */
     private record PinKey(long index, List<Long> committedPrepares) {
@@ -89,6 +94,15 @@ public final class ScanService {
             pin.scan(request, responder);
             return;
         }
+        if (!canLoadPrepares(request.committedPrepares())) {
+            pin = loadPinIfResolved(key);
+            if (pin == null) {
+                responder.accept(new ScanRefusal(false));
+            } else {
+                pin.scan(request, responder);
+            }
+            return;
+        }
         PreparedChanges.loadChanges(state.get(), group, request.committedPrepares(), prepared -> {
             if (prepared == null || !isReadableAt(key.index())) {
                 responder.accept(new ScanRefusal(prepared == null));
@@ -134,14 +148,33 @@ public final class ScanService {
         } else if (pin != null) {
             pin.hold(request.holderId());
         } else if (!request.released() && key.index() > 0) {
-            Runnable loadPin = () ->
-                    PreparedChanges.loadChanges(state.get(), group, cut.getCommittedPrepares(shardId), prepared -> {
-                        if (prepared != null && isReadableAt(key.index())) {
-                            getOrLoadPin(key, prepared).hold(request.holderId());
-                        }
-                    });
+            Runnable loadPin = () -> loadAndHoldPin(key, request.holderId());
             awaitApplied(new LogPosition(cut.term(shardId), key.index()), MAX_APPLY_POLL_COUNT, loadPin, () -> {});
         }
+    }
+
+    private void loadAndHoldPin(PinKey key, long holderId) {
+        long[] indexes = Longs.toArray(key.committedPrepares());
+        if (!canLoadPrepares(indexes)) {
+            Optional.ofNullable(loadPinIfResolved(key)).ifPresent(pin -> pin.hold(holderId));
+            return;
+        }
+        PreparedChanges.loadChanges(state.get(), group, indexes, prepared -> {
+            if (prepared != null && isReadableAt(key.index())) {
+                getOrLoadPin(key, prepared).hold(holderId);
+            }
+        });
+    }
+
+    private boolean canLoadPrepares(long[] indexes) {
+        return PreparedChanges.canLoad(group, indexes, budget.getMaxBytes() / PREPARE_BUDGET_DIVISOR);
+    }
+
+    /** Takes the prepared changes from the store instead of memory. The leader resolves an entry as soon as a cut lists it. */
+    private @Nullable PinnedState loadPinIfResolved(PinKey key) {
+        return key.committedPrepares().stream().allMatch(index -> state.get().prepares().findEntry(index) == null)
+                ? getOrLoadPin(key, List.of(), Set.copyOf(key.committedPrepares()))
+                : null;
     }
 
     /** A follower may learn of a commit from the cut before it does from the leader, or even before the entry arrives. */
@@ -173,6 +206,10 @@ public final class ScanService {
     }
 
     private PinnedState getOrLoadPin(PinKey key, List<ChangeView> prepared) {
+        return getOrLoadPin(key, prepared, Set.of());
+    }
+
+    private PinnedState getOrLoadPin(PinKey key, List<ChangeView> prepared, Set<Long> resolvedPrepares) {
         PinnedState pin = findOpenPin(key);
         if (pin == null) {
             pins.values().removeIf(PinnedState::isClosed);
@@ -184,7 +221,7 @@ public final class ScanService {
             }
             pin = new PinnedState(loop, store, budget, undoReads, prepared);
             pins.put(key, pin);
-            pin.load(key.index(), state.get(), group, writer);
+            pin.load(key.index(), resolvedPrepares, state.get(), group, writer);
         }
 
         return pin;

@@ -1,5 +1,8 @@
 package io.lockstep.shard.scan;
 
+import io.lockstep.protocol.shard.EntryFormat;
+import io.lockstep.protocol.shard.EntryKind;
+import java.util.Set;
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.replication.LogEntry;
 import io.lockstep.shard.change.ChangeBuffer;
@@ -11,9 +14,12 @@ import java.util.List;
 /** The changes that undo a sequence of log entries: for each row and index entry, its first before image. One thread uses it at a time. */
 final class UndoImages {
     private final int shardId;
+    private final Set<Long> keptPrepareIndexes;
     private final ChangeBuffer images = new ChangeBuffer();
 
-    UndoImages(int shardId) {
+    /** The resolve entries of {@code keptPrepareIndexes} stay in effect. Their locks have kept the entries before them from those rows. */
+    UndoImages(int shardId, Set<Long> keptPrepareIndexes) {
+        this.keptPrepareIndexes = keptPrepareIndexes;
         this.shardId = shardId;
         images.createHashIndex();
     }
@@ -25,6 +31,9 @@ final class UndoImages {
         ByteSlice before = new ByteSlice();
         RowChangeCursor found = new RowChangeCursor();
         for (LogEntry entry : entries) {
+            if (isKept(entry.payload())) {
+                continue;
+            }
             RowChangeCursor change = new RowChangeCursor(entry.payload());
             while (images.getSizeBytes() - previousBytes <= maxBytes && change.nextIncludingIndexEntries()) {
                 key.setToChange(shardId, change);
@@ -34,6 +43,11 @@ final class UndoImages {
             }
         }
         return images.getSizeBytes() - previousBytes;
+    }
+
+    private boolean isKept(byte[] payload) {
+        return EntryKind.fromPayload(payload, 0, payload.length) == EntryKind.RESOLVE
+                && keptPrepareIndexes.contains(EntryFormat.decodeResolvedIndex(payload, 0, payload.length));
     }
 
     ChangeView createView() {

@@ -247,11 +247,12 @@ public final class AppliedState {
 
     public void discardProposals() {
         unwrittenChanges.stopLeading(appliedIndex);
+        prepares.dropPayloadsThrough(writtenIndex());
     }
 
     /** Returns the heap of the changes that no delta includes yet. */
     long computeUncapturedBytes() {
-        return unwrittenChanges.computeBytesAfter(capturedIndex);
+        return unwrittenChanges.computeBytesAfter(capturedIndex) + prepares.getUndrainedBytes();
     }
 
     Delta captureDelta() {
@@ -276,5 +277,9 @@ public final class AppliedState {
 
     void markWritten(Delta delta) {
         unwrittenChanges.removeThrough(delta.throughIndex());
+        // A leader has admitted its entries against its own memory, and needs them to resolve.
+        if (!unwrittenChanges.isLeading()) {
+            prepares.dropPayloadsThrough(delta.throughIndex());
+        }
     }
 }

@@ -96,6 +96,10 @@ public final class UnwrittenChanges {
         segments.forEach(segment -> segment.changes.createHashIndex());
     }
 
+    boolean isLeading() {
+        return isLeading;
+    }
+
     /** Discards the proposals after {@code appliedIndex}, which may never commit. */
     void stopLeading(long appliedIndex) {
         isLeading = false;

@@ -153,6 +153,30 @@ class AtomicCommitSimulationTest extends ScriptedSimulationBase {
                 .isEqualTo("-1");
     }
 
+    @Test
+    void scansACutWithAPrepareThatExceedsTheMemoryForScans() {
+        int participantNodeId = nodeIdsByShardId.get(PARTICIPANT);
+        simulation.node(participantNodeId).crash();
+        cluster.setMemoryBytes(128 << 20);
+        cluster.startNodesAndWait();
+        observer.execute("CREATE TABLE documents (id int, part int, body text, PRIMARY KEY (id, part))");
+        BlockedCommit commit = new BlockedCommit(
+                "INSERT INTO documents SELECT %d, g, repeat('x', 100000) FROM generate_series(1, 200) g"
+                        .formatted(getKey(PARTICIPANT)));
+        runForSeconds(3);
+        simulation.node(participantNodeId).crash();
+        assertThat(commit.releaseAndWait()).isEmpty();
+        commit.session.execute("SET lockstep.read_consistency = 'session'", "BEGIN READ ONLY");
+        assertThat(commit.session.queryInt("SELECT sum(balance) FROM balances")).isEqualTo(1);
+
+        cluster.startNode(participantNodeId);
+        runForSeconds(5);
+        observer.execute("DELETE FROM documents WHERE part = 1");
+
+        assertThat(commit.session.query("SELECT count(*), sum(length(body)) FROM documents"))
+                .isEqualTo("200,20000000");
+    }
+
     /** After 70 s the prepare entry is in the store, and projectors resume from a later cut than the one that covered it. */
     @ParameterizedTest
     @CsvSource({"0, true", "70, true", "70, false"})

@@ -55,7 +55,7 @@ public final class SimulatedCluster {
     private ReplicationOptions replication;
     private List<Integer> survivingNodeIds = List.of();
 
-    private final long memoryBytes;
+    private long memoryBytes;
     private TuningConfig tuning;
     private final IntFunction<List<Role>> rolesByNodeId;
     private final Map<Integer, Node> nodes = new HashMap<>();
@@ -266,6 +266,11 @@ public final class SimulatedCluster {
     void setLostNodeIds(List<Integer> lostNodeIds) {
         replication = ReplicationOptions.forMemoryBudget(memoryBytes / 16);
         replication = lostNodeIds.isEmpty() ? replication : replication.withUnsafeAcceptDataLoss(lostNodeIds);
+    }
+
+    /** Applies to later starts. */
+    void setMemoryBytes(long byteCount) {
+        memoryBytes = byteCount;
     }
 
     /** Makes later starts pass {@code --surviving-nodes}. */
