@@ -1,5 +1,6 @@
 package io.lockstep.testing.session;
 
+import org.junit.jupiter.api.Test;
 import static io.lockstep.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,8 +47,6 @@ class LockWaitDifferentialIT {
             UPDATE jobs SET state = 2 WHERE id IN (SELECT id FROM jobs WHERE state = 0 ORDER BY id LIMIT 2 FOR UPDATE)
             DELETE FROM jobs WHERE id IN (SELECT id FROM owners WHERE name = 'Ann' FOR UPDATE)
             DELETE FROM jobs WHERE id IN (SELECT id FROM owners WHERE name = 'Ann')
-            UPDATE jobs SET state = 2 WHERE id = (SELECT min(id) FROM jobs WHERE state = 0) RETURNING id
-            UPDATE jobs SET state = 2 WHERE id = (SELECT min(id) FROM jobs WHERE state = 0) AND state = 0 RETURNING id
             UPDATE jobs SET state = state + 10 WHERE state = 0
             UPDATE jobs SET state = (SELECT count(*) FROM jobs WHERE state = 0) WHERE id IN (SELECT id FROM owners WHERE random() < 2)
             UPDATE jobs j SET owner_id = (SELECT length(name) FROM owners WHERE id = j.id) WHERE id <> 3
@@ -55,6 +54,19 @@ class LockWaitDifferentialIT {
     void statementMatchesPostgres(String statement) throws Exception {
         assertThat(runAfterLockWait(cluster.getUrl(0), statement))
                 .isEqualTo(runAfterLockWait(postgres.getUrl(), statement));
+    }
+
+    /** Without FOR UPDATE, PostgreSQL keeps the subquery's result and claims the finished job again. Lockstep reads again under the lock. */
+    @Test
+    void subqueryWithoutALockIsOutdatedOnlyInPostgres() throws Exception {
+        String claim = "UPDATE jobs SET state = 2 WHERE id = %s";
+        String statement = claim.formatted("(SELECT min(id) FROM jobs WHERE state = 0)");
+        String lockingStatement = claim.formatted("(SELECT id FROM jobs WHERE state = 0 ORDER BY id LIMIT 1 FOR UPDATE)");
+
+        assertThat(runAfterLockWait(postgres.getUrl(), statement))
+                .isEqualTo(runAfterLockWait(postgres.getUrl(), claim.formatted("1")));
+        assertThat(runAfterLockWait(cluster.getUrl(0), statement))
+                .isEqualTo(runAfterLockWait(postgres.getUrl(), lockingStatement));
     }
 
     private static List<String> runAfterLockWait(String url, String statement) throws Exception {

@@ -167,7 +167,7 @@ class AtomicCommitSimulationTest extends ScriptedSimulationBase {
         simulation.node(participantNodeId).crash();
         assertThat(commit.releaseAndWait()).isEmpty();
         commit.session.execute("SET lockstep.read_consistency = 'session'", "BEGIN READ ONLY");
-        assertThat(commit.session.queryInt("SELECT sum(balance) FROM balances")).isEqualTo(1);
+        assertThat(commit.session.queryInt("SELECT balance FROM accounts WHERE id = " + getKey(HOME))).isEqualTo(1);
 
         cluster.startNode(participantNodeId);
         runForSeconds(5);
