@@ -1,20 +1,17 @@
 package io.lockstep.gateway.query;
 
-import io.lockstep.protocol.shard.ShardPlan;
-import io.lockstep.protocol.shard.ConstraintPlan;
-import io.lockstep.gateway.transaction.ShardCall;
-import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Sets;
-import io.lockstep.protocol.cluster.Cut;
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.ObjectArrays;
+import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.transaction.RowParticipant;
+import io.lockstep.gateway.transaction.ShardCall;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.ConstraintPlan;
+import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -34,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One execution of a {@link LockingQuery}. It reads candidates without a lock, locks as many as the LIMIT still needs, and reads those
@@ -106,7 +104,8 @@ final class LockingRead {
     }
 
     private LoopFuture<Void> scanCandidates() {
-        StatementContext context = new StatementContext(session, ObjectArrays.concat(parameters, (Object) scanRowCount));
+        StatementContext context =
+                new StatementContext(session, ObjectArrays.concat(parameters, (Object) scanRowCount));
         return query.candidates()
                 .open(context)
                 .thenCompose(source -> RowSources.collectRows(session, source))
@@ -146,7 +145,8 @@ final class LockingRead {
                 : getRows().flushWithoutWaiting().thenApply(refusedKeys -> removeRefused(batch, refusedKeys));
         return locking.thenCompose(locked -> locked.isEmpty() ? LoopFuture.DONE : recheckCandidates(locked))
                 .thenRun(() -> {
-                    hasAllCandidates &= moveChecks.stream().noneMatch(check -> check.hasSucceeded() && check.countRows() > 0);
+                    hasAllCandidates &=
+                            moveChecks.stream().noneMatch(check -> check.hasSucceeded() && check.countRows() > 0);
                     releaseUnusedKeys();
                 });
     }
@@ -176,7 +176,8 @@ final class LockingRead {
             LockedRows.enqueueLocks(session, query.catalog(), table.table(), keys);
             if (scanCut != null) {
                 ShardPlan plan = ShardPlan.ofConstraint(
-                        query.catalog(), new ConstraintPlan.CheckMoves(table.table().id(), /* failsOnMove= */ false));
+                        query.catalog(),
+                        new ConstraintPlan.CheckMoves(table.table().id(), /* failsOnMove= */ false));
                 moveChecks.addAll(
                         MoveChecks.enqueueChecks(session, scanCut, keys, packed -> ShardCall.ofQuery(plan, packed)));
             }
@@ -222,7 +223,8 @@ final class LockingRead {
                                         .toList())
                         .thenAccept(sources -> {
                             // A row may move to a candidate whose lock is released.
-                            seenCandidates.removeAll(Sets.difference(lockedKeys, Set.copyOf(Lists.transform(sources, Candidate::keys))));
+                            seenCandidates.removeAll(
+                                    Sets.difference(lockedKeys, Set.copyOf(Lists.transform(sources, Candidate::keys))));
                             for (int index = 0; index < found.size(); index++) {
                                 if (lockedKeys.contains(sources.get(index).keys)) {
                                     Object[] row = found.get(index);

@@ -1,10 +1,10 @@
 package io.lockstep.gateway.query;
 
-import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.protocol.activity.SessionStatus;
+import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;

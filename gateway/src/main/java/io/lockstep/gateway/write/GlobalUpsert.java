@@ -1,12 +1,10 @@
 package io.lockstep.gateway.write;
 
-import io.lockstep.sql.plan.ConstraintErrors;
-import io.lockstep.sql.catalog.CheckConstraint;
-import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Streams;
@@ -21,6 +19,7 @@ import io.lockstep.protocol.shard.ConstraintPlan.EntryAction;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.ComparisonOperator;
@@ -29,6 +28,7 @@ import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.packed.MeteredRows;
+import io.lockstep.sql.plan.ConstraintErrors;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.ByteKey;
@@ -142,7 +142,8 @@ final class GlobalUpsert {
         }
         for (int index = 0; index < checks.length; index++) {
             if (checks[index].evaluate(row, context) instanceof Boolean isSatisfied && !isSatisfied) {
-                throw ConstraintErrors.createCheckViolation(table, table.checks().get(index), row, context.getTimeZone());
+                throw ConstraintErrors.createCheckViolation(
+                        table, table.checks().get(index), row, context.getTimeZone());
             }
         }
     }

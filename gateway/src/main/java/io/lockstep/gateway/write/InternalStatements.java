@@ -1,11 +1,11 @@
 package io.lockstep.gateway.write;
 
-import io.lockstep.protocol.shard.ShardPlan;
-import io.lockstep.protocol.shard.ConstraintPlan;
-import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.ExpiredCuts;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.transaction.ShardCall;
+import io.lockstep.protocol.shard.ConstraintPlan;
+import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;

@@ -1,12 +1,12 @@
 package io.lockstep.gateway.write;
 
-import io.lockstep.gateway.query.StatementContext;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import io.lockstep.gateway.query.PreparedQuery;
+import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.session.FollowedTables;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
@@ -197,7 +197,9 @@ public final class PreparedWrite implements BatchedWrite {
         boolean isSingleStatement = session.transaction().isSingleStatement();
         Object[] values = parameters.decode();
         Function<@Nullable ScanningWrite, LoopFuture<WriteOutcome>> attempt = scanning -> runWithLocks(
-                session, () -> values, locking -> writeSourceRows(session, values, locking, scanning, isSingleStatement));
+                session,
+                () -> values,
+                locking -> writeSourceRows(session, values, locking, scanning, isSingleStatement));
         return moveCheck == null ? attempt.apply(null) : ScanningWrite.execute(session, moveCheck, attempt);
     }
 
@@ -215,7 +217,11 @@ public final class PreparedWrite implements BatchedWrite {
     }
 
     private LoopFuture<WriteOutcome> writeSourceRows(
-            Session session, Object[] parameters, @Nullable LockingWrite locking, @Nullable ScanningWrite scanning, boolean isSingleStatement) {
+            Session session,
+            Object[] parameters,
+            @Nullable LockingWrite locking,
+            @Nullable ScanningWrite scanning,
+            boolean isSingleStatement) {
         StatementContext context = new StatementContext(session, parameters);
         return SessionWork.compute(session, () -> usedParameters.encodeValues(parameters))
                 .thenCompose(packed -> requireNonNull(source)
@@ -223,10 +229,10 @@ public final class PreparedWrite implements BatchedWrite {
                         .thenCompose(rows -> new RowStreamWriter(
                                         session, this, parameters, packed, locking, isSingleStatement)
                                 .writeAll(rows, keys -> {
-    if (scanning != null && context.getScanCut() != null) {
-        scanning.enqueueChecks(context.getScanCut(), keys);
-    }
-})));
+                                    if (scanning != null && context.getScanCut() != null) {
+                                        scanning.enqueueChecks(context.getScanCut(), keys);
+                                    }
+                                })));
     }
 
     private LoopFuture<WriteOutcome> writeComputedRow(Session session, byte[] packed, @Nullable LockingWrite locking) {

@@ -1,6 +1,5 @@
 package io.lockstep.gateway.write;
 
-import java.util.function.Consumer;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.primitives.Ints;
 import io.lockstep.gateway.async.Futures;
@@ -28,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.lockstep.gateway.write;
 
-import java.util.List;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.MoveChecks;
 import io.lockstep.gateway.session.Session;
@@ -21,6 +20,7 @@ import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.storage.ByteKey;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +78,7 @@ final class ScanningWrite {
 
     void enqueueChecks(Cut scanCut, Collection<ByteKey> shardKeys) {
         checkCalls = MoveChecks.enqueueChecks(
-                        session, scanCut, shardKeys, packed -> ShardCall.ofDeferredCheck(check.plan, packed, check.planner));
+                session, scanCut, shardKeys, packed -> ShardCall.ofDeferredCheck(check.plan, packed, check.planner));
     }
 
     private LoopFuture<WriteOutcome> runAttempt() {
@@ -118,7 +118,9 @@ final class ScanningWrite {
             session.coordinator().abortStatement();
         } else {
             TransactionIsolation isolation = session.transaction().isolation();
-            getRows().rollBackTo(savepoint, isolation.locksReads() || (!isOptimistic() && isolation.allowsSeveralKeys()));
+            getRows()
+                    .rollBackTo(
+                            savepoint, isolation.locksReads() || (!isOptimistic() && isolation.allowsSeveralKeys()));
         }
         session.restoreProgress(initialProgress);
         session.restartStatement();

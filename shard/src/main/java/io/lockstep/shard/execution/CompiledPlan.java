@@ -1,6 +1,5 @@
 package io.lockstep.shard.execution;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.shard.ConstraintPlan;
@@ -9,6 +8,7 @@ import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.sql.plan.GlobalConstraints;
 import io.lockstep.sql.plan.WritePlan;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link ShardPlan} ready to run. {@link #run} may be called from any thread. */
 public final class CompiledPlan {

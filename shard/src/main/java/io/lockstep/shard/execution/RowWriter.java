@@ -67,7 +67,9 @@ final class RowWriter {
         updateIndexes(table, row, null);
         long position = execution.writeSet().put(row.key(), row.stored(), null);
         if (isMove) {
-            execution.writeSet().addMoveSource(RecentMoves.hashSource(table.definition().id(), context.shardKey()));
+            execution
+                    .writeSet()
+                    .addMoveSource(RecentMoves.hashSource(table.definition().id(), context.shardKey()));
         } else {
             addParentActions(table, true, position);
         }

@@ -1,8 +1,5 @@
 package io.lockstep.shard.execution;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.shard.RowChangeCursor;
@@ -13,6 +10,9 @@ import io.lockstep.shard.change.RowKey;
 import io.lockstep.storage.ByteSlice;
 import io.lockstep.storage.ScannedEntry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,8 +1,5 @@
 package io.lockstep.shard.leader;
 
-import io.lockstep.shard.execution.RecentMoves;
-import static java.util.Objects.requireNonNull;
-
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.replication.LogPosition;
@@ -11,6 +8,7 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.runtime.work.WorkInterruption;
 import io.lockstep.runtime.work.WorkMeter;
+import io.lockstep.shard.execution.RecentMoves;
 import io.lockstep.shard.execution.RowTask;
 import io.lockstep.shard.execution.WriteSet;
 import io.lockstep.shard.state.AppliedState;

@@ -76,7 +76,8 @@ final class PrepareManager {
                     entry.index(),
                     entry.record(),
                     heldLocks.stream().map(held -> restoreClaim(held, ownerIds)).toList(),
-                    null, null);
+                    null,
+                    null);
         }
         resolveCommittedPrepares();
         List.copyOf(preparesByIndex.values()).forEach(this::startPeriodicQuery);
@@ -110,7 +111,12 @@ final class PrepareManager {
     }
 
     /** Takes ownership of {@code claims}. */
-    void addPrepare(long index, PrepareRecord record, List<LockClaim> claims, @Nullable List<PlanSchema> schemas, long @Nullable [] moveSources) {
+    void addPrepare(
+            long index,
+            PrepareRecord record,
+            List<LockClaim> claims,
+            @Nullable List<PlanSchema> schemas,
+            long @Nullable [] moveSources) {
         preparesByIndex.put(index, new PreparedTransaction(index, record, claims, schemas, moveSources));
         if (cutListener == null) {
             cutListener = services.cluster.addCutListener(services.loop, this::resolveCommittedPrepares);

@@ -40,7 +40,12 @@ final class PreparedTransaction {
     /** Built by the first read. */
     private @Nullable NavigableMap<byte[], TableSet> tablesByShardKey;
 
-    PreparedTransaction(long index, PrepareRecord record, List<LockClaim> claims, @Nullable List<PlanSchema> schemas, long @Nullable [] moveSources) {
+    PreparedTransaction(
+            long index,
+            PrepareRecord record,
+            List<LockClaim> claims,
+            @Nullable List<PlanSchema> schemas,
+            long @Nullable [] moveSources) {
         this.moveSources = moveSources;
         this.schemas = schemas;
         this.index = index;

@@ -1,7 +1,5 @@
 package io.lockstep.shard.leader;
 
-import io.lockstep.storage.RowCodec;
-import io.lockstep.protocol.shard.ConstraintPlan;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -10,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.collect.Lists;
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.CommitScope;
+import io.lockstep.protocol.shard.ConstraintPlan;
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.Operation.Mode;
@@ -34,6 +33,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.RowCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -326,7 +326,12 @@ final class TransactionStep {
     private void checkMoves(Execution execution) {
         for (int index = 0; index < execution.results().size(); index++) {
             if (plans.get(index).getConstraint() instanceof ConstraintPlan.CheckMoves check
-                    && context.log.moves().hasMoveAfter(decodeScanIndex(operation.calls().get(index)), check.tableId(), operation.shardKeys())) {
+                    && context.log
+                            .moves()
+                            .hasMoveAfter(
+                                    decodeScanIndex(operation.calls().get(index)),
+                                    check.tableId(),
+                                    operation.shardKeys())) {
                 if (check.failsOnMove()) {
                     execution.failAt(index, ShardResult.ROW_MOVED);
                 } else {
@@ -337,7 +342,8 @@ final class TransactionStep {
     }
 
     private static long decodeScanIndex(Operation.Call call) {
-        return (Long) requireNonNull(RowCodec.decode(call.parameters(), call.parametersOffset(), call.parametersLength())[0]);
+        return (Long)
+                requireNonNull(RowCodec.decode(call.parameters(), call.parametersOffset(), call.parametersLength())[0]);
     }
 
     /** Undoes the statements, and runs them again after the first blocker. Its cascade may need the locks of this request meanwhile. */
@@ -548,7 +554,12 @@ final class TransactionStep {
                         parts.stream().flatMap(part -> part.usedSchemas.stream()))
                 .distinct()
                 .toList();
-        context.prepares.addPrepare(propose(record.toHeaderPrefix(), results), record, claims, schemas, transaction.writeSet.listMoveSources());
+        context.prepares.addPrepare(
+                propose(record.toHeaderPrefix(), results),
+                record,
+                claims,
+                schemas,
+                transaction.writeSet.listMoveSources());
         context.services.recycleWriteSet(transaction.writeSet);
         parts.forEach(context.transactions::unregister);
         claims.forEach(context.locks::cancelWait);

@@ -1,6 +1,5 @@
 package io.lockstep.shard.scan;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.shard.ShardMessage;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +73,8 @@ final class PinnedState {
         List<ChangeView> unwritten = state.unwrittenChanges().listViewsThrough(index);
         long unwrittenBytes =
                 unwritten.stream().mapToLong(ChangeView::estimateDetachedBytes).sum();
-        if (resolvedPrepares.isEmpty() && budget.tryRetainChanges(this, state.shardId(), state.writtenIndex(), unwrittenBytes)) {
+        if (resolvedPrepares.isEmpty()
+                && budget.tryRetainChanges(this, state.shardId(), state.writtenIndex(), unwrittenBytes)) {
             unwritten.forEach(view -> changes.add(view.detach()));
             snapshot = store.data().openSnapshot();
             loadUndo(images, group, index + 1, state.capturedIndex());

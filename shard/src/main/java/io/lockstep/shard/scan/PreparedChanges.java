@@ -1,6 +1,5 @@
 package io.lockstep.shard.scan;
 
-import java.util.Arrays;
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.replication.EntryView;
 import io.lockstep.replication.ReplicatedGroup;
@@ -8,6 +7,7 @@ import io.lockstep.shard.change.ChangeBuffer;
 import io.lockstep.shard.change.ChangeView;
 import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.OpenPrepares;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package io.lockstep.shard.scan;
 
-import java.util.Optional;
-import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -24,6 +22,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -172,7 +172,8 @@ public final class ScanService {
 
     /** Takes the prepared changes from the store instead of memory. The leader resolves an entry as soon as a cut lists it. */
     private @Nullable PinnedState loadPinIfResolved(PinKey key) {
-        return key.committedPrepares().stream().allMatch(index -> state.get().prepares().findEntry(index) == null)
+        return key.committedPrepares().stream()
+                        .allMatch(index -> state.get().prepares().findEntry(index) == null)
                 ? getOrLoadPin(key, List.of(), Set.copyOf(key.committedPrepares()))
                 : null;
     }

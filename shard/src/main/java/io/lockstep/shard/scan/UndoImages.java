@@ -2,7 +2,6 @@ package io.lockstep.shard.scan;
 
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.protocol.shard.EntryKind;
-import java.util.Set;
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.replication.LogEntry;
 import io.lockstep.shard.change.ChangeBuffer;
@@ -10,6 +9,7 @@ import io.lockstep.shard.change.ChangeView;
 import io.lockstep.shard.change.RowKey;
 import io.lockstep.storage.ByteSlice;
 import java.util.List;
+import java.util.Set;
 
 /** The changes that undo a sequence of log entries: for each row and index entry, its first before image. One thread uses it at a time. */
 final class UndoImages {

@@ -1,7 +1,7 @@
 package io.lockstep.shard.state;
 
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
@@ -99,7 +99,8 @@ public final class OpenPrepares {
     void drainChanges(int shardId, NavigableMap<byte[], byte @Nullable []> valuesByKey) {
         for (long index : Sets.symmetricDifference(storedIndexes, entriesByIndex.keySet())) {
             Entry entry = entriesByIndex.get(index);
-            valuesByKey.put(StorageKeys.forPrepare(shardId, index), entry == null ? null : requireNonNull(entry.payload()));
+            valuesByKey.put(
+                    StorageKeys.forPrepare(shardId, index), entry == null ? null : requireNonNull(entry.payload()));
         }
         undrainedBytes = 0;
         storedIndexes.clear();

@@ -3,10 +3,10 @@ package io.lockstep.shard.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.shard.EntryFormat;
-import io.lockstep.replication.EntryView;
-import io.lockstep.storage.ByteSlice;
 import io.lockstep.protocol.shard.GlobalTransactionId;
+import io.lockstep.replication.EntryView;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.ByteSlice;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -51,7 +51,12 @@ class OpenPreparesTest {
         ByteWriter payload = new ByteWriter();
         EntryFormat.writeTransactionHeader(payload, request, record.toHeaderPrefix());
         EntryFormat.writeChange(
-                payload, 1, false, new ByteSlice().wrap(new byte[] {1}), null, new ByteSlice().wrap(new byte[ROW_BYTES]));
+                payload,
+                1,
+                false,
+                new ByteSlice().wrap(new byte[] {1}),
+                null,
+                new ByteSlice().wrap(new byte[ROW_BYTES]));
         EntryView entry = new EntryView();
         entry.setHeader(1, index, null);
         entry.setPayload(payload.array(), 0, payload.size());

@@ -1,6 +1,5 @@
 package io.lockstep.testing.session;
 
-import org.junit.jupiter.api.Test;
 import static io.lockstep.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -61,7 +61,8 @@ class LockWaitDifferentialIT {
     void subqueryWithoutALockIsOutdatedOnlyInPostgres() throws Exception {
         String claim = "UPDATE jobs SET state = 2 WHERE id = %s";
         String statement = claim.formatted("(SELECT min(id) FROM jobs WHERE state = 0)");
-        String lockingStatement = claim.formatted("(SELECT id FROM jobs WHERE state = 0 ORDER BY id LIMIT 1 FOR UPDATE)");
+        String lockingStatement =
+                claim.formatted("(SELECT id FROM jobs WHERE state = 0 ORDER BY id LIMIT 1 FOR UPDATE)");
 
         assertThat(runAfterLockWait(postgres.getUrl(), statement))
                 .isEqualTo(runAfterLockWait(postgres.getUrl(), claim.formatted("1")));

@@ -167,13 +167,14 @@ class AtomicCommitSimulationTest extends ScriptedSimulationBase {
         simulation.node(participantNodeId).crash();
         assertThat(commit.releaseAndWait()).isEmpty();
         commit.session.execute("SET lockstep.read_consistency = 'session'", "BEGIN READ ONLY");
-        assertThat(commit.session.queryInt("SELECT balance FROM accounts WHERE id = " + getKey(HOME))).isEqualTo(1);
+        assertThat(commit.session.queryInt("SELECT balance FROM accounts WHERE id = " + getKey(HOME)))
+                .isEqualTo(1);
 
         cluster.startNode(participantNodeId);
         runForSeconds(5);
         observer.execute("DELETE FROM documents WHERE part = 1");
 
-        assertThat(commit.session.query("SELECT count(*), sum(length(body)) FROM documents"))
+        assertThat(commit.session.execute("SELECT count(*), sum(length(body)) FROM documents"))
                 .isEqualTo("200,20000000");
     }
 

@@ -1,12 +1,12 @@
 package io.lockstep.testing.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement finds a row with a scan, and another transaction changes the row's shard key while the statement waits for the lock. */
 class ConcurrentMoveSimulationTest extends ScriptedSimulationBase {

@@ -271,6 +271,7 @@ public final class SimulatedCluster {
     /** Applies to later starts. */
     void setMemoryBytes(long byteCount) {
         memoryBytes = byteCount;
+        replication = ReplicationOptions.forMemoryBudget(byteCount / 4);
     }
 
     /** Makes later starts pass {@code --surviving-nodes}. */
