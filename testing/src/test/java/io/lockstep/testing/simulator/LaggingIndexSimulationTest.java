@@ -6,21 +6,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.simulation.SimulatedNetwork;
 import io.lockstep.testing.simulator.PageTraffic.Outcomes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Two indexes have projectors on different nodes, one of which is slow. All times are virtual. */
+/** Two indexes get their frames from different projector replicas, one of which is slow. All times are virtual. */
 class LaggingIndexSimulationTest extends ScriptedSimulationBase {
     private static final List<Integer> SERVER_IDS = List.of(0, 1, 2, 3);
-    private static final int NODE_COUNT = 12;
+    private static final int SLOW_PROJECTOR_ID = 4;
+    private static final int FAST_PROJECTOR_ID = 5;
 
     @ParameterizedTest
     @CsvSource({"1, 300", "2, 300", "2, 1500"})
@@ -104,8 +107,8 @@ class LaggingIndexSimulationTest extends ScriptedSimulationBase {
 
     private void startClusterWithWriter(int partitionCount) {
         startCluster(
-                NODE_COUNT,
-                new ClusterSettings(4, 3, partitionCount, 0, ClusterSettings.AUTOMATIC, 1, 300),
+                SERVER_IDS.size() + 2,
+                new ClusterSettings(4, 3, partitionCount, 0, 1, 2, 300),
                 id -> SERVER_IDS.contains(id)
                         ? List.of(Role.CONTROLLER, Role.SHARD, Role.VIEW, Role.GATEWAY)
                         : List.of(Role.PROJECTOR));
@@ -136,23 +139,37 @@ class LaggingIndexSimulationTest extends ScriptedSimulationBase {
                 .isLessThan(100);
     }
 
-    /** Finds a projector node of exactly one index, delays its frames, and returns the view of the other index. */
+    /** Delays the frames of one index, and returns the view of the other. */
     private String delayOneIndex(int delayMillis) {
-        for (int nodeId = SERVER_IDS.size(); nodeId < NODE_COUNT; nodeId++) {
-            delayFrames(nodeId, delayMillis);
-            runForSeconds(2);
-            List<String> currentViewNames = cluster.executeSql(
-                    0, "SELECT view_name FROM lockstep.view_positions GROUP BY 1 HAVING max(lag_ms) < 100");
-            if (currentViewNames.size() == 1) {
-                return currentViewNames.getFirst();
-            }
+        long laggingId = openSession(0).queryInt("SELECT max(generation) FROM lockstep.view_builds");
+        divideIndexes(laggingId, 0);
+        for (int nodeId : List.of(SLOW_PROJECTOR_ID, FAST_PROJECTOR_ID)) {
+            simulation.node(nodeId).kill();
+            cluster.startNode(nodeId);
         }
-        throw new AssertionError("the two indexes have the same projector nodes");
+        runForSeconds(3);
+        divideIndexes(laggingId, delayMillis);
+        runForSeconds(2);
+        List<String> currentViewNames = cluster.executeSql(
+                0, "SELECT view_name FROM lockstep.view_positions GROUP BY 1 HAVING max(lag_ms) < 100");
+        assertThat(currentViewNames).hasSize(1);
+        return currentViewNames.getFirst();
     }
 
-    private void delayFrames(int senderId, int delayMillis) {
+    /** Lets only the slow projector answer for the dataflow {@code laggingId}, and only the fast one for all others. */
+    private void divideIndexes(long laggingId, int delayMillis) {
         simulation.network().setInterceptor((sender, destination, message) -> {
-            if (sender.nodeId() != senderId
+            Predicate<StreamId> isServed =
+                    streamId -> (streamId.dataflowId() == laggingId) == (destination.nodeId() == SLOW_PROJECTOR_ID);
+            if (message instanceof StreamMessage.Subscribe subscribe && !isServed.test(subscribe.streamId())) {
+                return null;
+            }
+            if (message instanceof StreamMessage.Probes(List<StreamMessage.Probe> probes)) {
+                return new StreamMessage.Probes(probes.stream()
+                        .filter(probe -> isServed.test(probe.streamId()))
+                        .toList());
+            }
+            if (sender.nodeId() != SLOW_PROJECTOR_ID
                     || !(message instanceof StreamMessage)
                     || destination.lane() != Service.VIEW.lane()) {
                 return message;
