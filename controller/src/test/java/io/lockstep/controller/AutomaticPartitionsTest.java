@@ -130,6 +130,19 @@ class AutomaticPartitionsTest {
     }
 
     @Test
+    void slowPairStaysIfEveryOtherNodeHasAProjector() {
+        startCluster(12, _ -> ControllerCluster.ALL_ROLES);
+        cluster.awaitValue(cluster.startAlterSystem("projector_partitions", 6));
+        runForSeconds(70);
+        List<List<Integer>> pairs = getDataflow("v").projectorNodeIds();
+        assertThat(pairs.stream().flatMap(List::stream)).hasSize(12).doesNotHaveDuplicates();
+
+        runAtHalfSpeed(pairs.getFirst(), 40);
+
+        assertThat(getDataflow("v").projectorNodeIds()).isEqualTo(pairs);
+    }
+
+    @Test
     void explicitCountChangesNothingIfItEqualsTheAutomaticOne() {
         startCluster(12, _ -> ControllerCluster.ALL_ROLES);
         Dataflow original = getDataflow("v");

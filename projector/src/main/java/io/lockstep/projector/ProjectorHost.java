@@ -91,7 +91,7 @@ public final class ProjectorHost {
         return IntStream.iterate(Service.PROJECTOR.lane(), lane -> lane + 1)
                 .filter(lane -> lane % ShardLane.LANE_STRIDE != 0)
                 .limit(Math.clamp(
-                        Math.min(loopCount / 2 - (loopCount < 8 ? 1 : 0), maxWorkerCount), 1, MAX_WORKER_COUNT))
+                        Math.min(loopCount / 2 - (loopCount < 6 ? 1 : 0), maxWorkerCount), 1, MAX_WORKER_COUNT))
                 .toArray();
     }
 

@@ -128,7 +128,10 @@ final class ReplicaPlacer {
         return replaceSlowNode(current, current.size() / 2 + 1);
     }
 
-    /** Like {@link #replaceSlowMajority}, if fewer than {@code minFastCount} nodes are not slow. Prefers targets with few replicas. */
+    /**
+     * Like {@link #replaceSlowMajority}, if fewer than {@code minFastCount} nodes are not slow. The target must have fewer replicas
+     * than the slow node, or it would be as slow for each of them, and need their disk.
+     */
     List<Integer> replaceSlowNode(List<Integer> current, int minFastCount) {
         List<Integer> slowIds = current.stream()
                 .filter(nodeId -> isUp(nodeId) && getNode(nodeId).isSlow())
@@ -142,7 +145,12 @@ final class ReplicaPlacer {
                 .sorted(byLoad)
                 .toList();
         for (int source : slowIds) {
-            List<Integer> result = replaceNode(current, source, targetIds);
+            List<Integer> result = replaceNode(
+                    current,
+                    source,
+                    targetIds.stream()
+                            .filter(target -> replicaCounts.count(target) < replicaCounts.count(source))
+                            .toList());
             if (!result.equals(current)) {
                 return result;
             }
