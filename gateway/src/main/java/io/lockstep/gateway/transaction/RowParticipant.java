@@ -8,6 +8,8 @@ import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.storage.ByteKey;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
@@ -233,15 +235,22 @@ public final class RowParticipant implements Participant {
                 .handleCompose((_, failure) -> {
                     Set<TransactionPart> refused =
                             targets.stream().filter(part -> part.error != null).collect(ImmutableSet.toImmutableSet());
-                    if (failure != null
-                            && (!Futures.isError(failure, ShardResult.LOCK_TIMEOUT)
-                                    || !refused.stream()
-                                            .allMatch(part -> ShardResult.LOCK_TIMEOUT.equals(part.error)))) {
-                        return LoopFuture.failedFuture(failure);
-                    }
+                    // A refusal must not hide the error of another part, such as a stale plan, which restarts the
+                    // statement.
+                    SqlError otherError = refused.stream()
+                            .map(part -> part.error)
+                            .filter(error -> !ShardResult.LOCK_TIMEOUT.equals(error))
+                            .findFirst()
+                            .orElse(null);
                     refused.forEach(part -> part.rollBackTo(part.shardTransaction.statementCount()));
                     parts.rollBackIf(part -> refused.contains(part) && !part.isLocked);
+                    if (failure != null && !Futures.isError(failure, ShardResult.LOCK_TIMEOUT)) {
+                        return LoopFuture.failedFuture(failure);
+                    }
                     round.clearFailure();
+                    if (otherError != null) {
+                        return LoopFuture.failedFuture(new SqlException(otherError));
+                    }
                     return LoopFuture.completedFuture(refused.stream()
                             .flatMap(part -> part.shardKeys.stream())
                             .collect(ImmutableSet.toImmutableSet()));
