@@ -11,4 +11,5 @@ A profile of such a load gave the shards 12% of the CPU time, and projectors and
 | A step wrote its state back whenever a few tens of megabytes were dirty. With a million keys per partition, that is one write to RocksDB for nearly every row | The initial step keeps dirty records in up to two thirds of the cache, and writes them once after its end |
 | Rows reached `seller_dashboard` in random order. Every checkpoint stored all chunks again, and an index beyond memory would read and write a chunk per row | The last stage sorts the spine, in compressed runs on disk |
 | A scan had one page of 256 KiB in flight, and the 400 streams of a worker shared 16 MiB, which is less than a frame each | With enough memory, pages have 1 MiB, and the streams share an eighth of the worker's memory |
+| The six views scan `orders` eight times for each replica, which took 30% of the CPU time on eight machines | The scans that start together on one event loop share their pages |
 | `bench load --views-last` built three views twice, first with their implicit indexes | It creates all views in one transaction |

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.lockstep.projector.ProjectorFixture.MaintainedView;
+import io.lockstep.protocol.shard.ScanPage;
+import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.storage.StateStore;
 import io.lockstep.storage.StateStoreFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +30,31 @@ class InitialStepTest {
         fixture.assertViewsAreExact();
         // Each producer scans one shard in key order, so reading them one after another would step back three times.
         assertThat(view.partitions().getFirst().descendingKeyCount()).isGreaterThan(20);
+    }
+
+    @Test
+    void stagesShareOneScanOfATable() {
+        ProjectorFixture fixture = createFixture(64 << 20, 1, 100);
+        AtomicLong sentRowCount = new AtomicLong();
+        fixture.simulation.network().setInterceptor((_, destination, message) -> {
+            if (destination.nodeId() == 1
+                    && message instanceof RpcEndpoint.Response response
+                    && response.body() instanceof ScanPage page) {
+                sentRowCount.addAndGet(page.rowCount());
+            }
+            return message;
+        });
+        // One stage stores the rows of a, and another counts their references.
+        fixture.createView("SELECT a.id, b.label FROM a LEFT JOIN b ON b.id = a.ref", false, 2, 2);
+        fixture.assertViewsAreExact();
+        assertThat(sentRowCount).hasValue(ROW_COUNT);
+    }
+
+    @Test
+    void sharedScanOfASelfJoinFinishesInLittleMemory() {
+        ProjectorFixture fixture = createFixture(2 << 20, 1, ROW_COUNT);
+        fixture.createView("SELECT x.id, y.label FROM a x JOIN a y ON y.id = x.ref", true, 2, 1);
+        fixture.assertViewsAreExact();
     }
 
     /** The smaller memory needs several merge passes, and the larger one no file. */

@@ -12,7 +12,9 @@ import io.lockstep.runtime.memory.LargeArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +44,7 @@ public final class ShardInputs {
     private final ShardScanner scanner;
 
     private final List<CutReader> readers = new ArrayList<>();
+    private final Set<SharedScan> unstartedScans = new LinkedHashSet<>();
 
     /** By storage id, because successive cuts have similar numbers of changes of a table. */
     private final Long2ObjectLinkedOpenHashMap<ChangeList> freeChangeLists = new Long2ObjectLinkedOpenHashMap<>();
@@ -128,6 +131,11 @@ public final class ShardInputs {
 
     ShardScanner scanner() {
         return scanner;
+    }
+
+    /** Returns the scans that still accept readers, because their first page has not been distributed. */
+    Set<SharedScan> unstartedScans() {
+        return unstartedScans;
     }
 
     void notifyProgress() {

@@ -38,7 +38,7 @@ public final class TableInput implements StageInput {
                 context,
                 table,
                 usedColumns,
-                new InitialScan(inputs, shards, startCut, table.storageId()),
+                new InitialScan(inputs, new SharedScan.Range(shards, startCut, table.storageId())),
                 changes,
                 new MergedChanges(context, inputs, shards, changes)));
         return sources.getLast();

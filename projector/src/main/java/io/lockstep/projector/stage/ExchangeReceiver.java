@@ -61,6 +61,11 @@ public abstract class ExchangeReceiver extends Operator implements StageInput {
     @Override
     public Readiness prepareStep(long firstCut, long lastCut) {
         cut = lastCut;
+        if (stage.interleavesProducers()) {
+            // The stage's own scans start at once, and so share their pages with those of the producers.
+            unreadSources.set(0, subscriptions.size());
+            return Readiness.CHANGED;
+        }
         boolean isChanged = false;
         for (int source = unparkedSources.nextSetBit(0); source >= 0; source = unparkedSources.nextSetBit(source + 1)) {
             Subscription subscription = subscriptions.get(source);
