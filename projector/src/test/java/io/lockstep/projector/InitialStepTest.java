@@ -32,6 +32,23 @@ class InitialStepTest {
         assertThat(view.partitions().getFirst().descendingKeyCount()).isGreaterThan(20);
     }
 
+    /** Shards and view partitions use one hash, so each producer has rows for only one consumer. */
+    @Test
+    void consumerDoesNotWaitForTheEndOfAProducerThatHasNothingForIt() {
+        ProjectorFixture fixture = createFixture(64 << 20, 2, ROW_COUNT);
+        AtomicLong pageCount = new AtomicLong();
+        fixture.simulation.network().setInterceptor((_, destination, message) -> {
+            boolean isPageOfSecondPair = destination.nodeId() > 2
+                    && message instanceof RpcEndpoint.Response response
+                    && response.body() instanceof ScanPage;
+            return isPageOfSecondPair && pageCount.incrementAndGet() > 12 ? null : message;
+        });
+        MaintainedView view = fixture.createView("SELECT id, label FROM a", false, 2, 2);
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(view.partitions())
+                .allSatisfy(partition -> assertThat(partition.changeCount()).isBetween(1L, ROW_COUNT / 3L));
+    }
+
     @Test
     void stagesShareOneScanOfATable() {
         ProjectorFixture fixture = createFixture(64 << 20, 1, 100);

@@ -107,6 +107,11 @@ public final class OutputLog {
         addFrame(changes, false);
     }
 
+    /** Closes the open frame, even if it is empty. */
+    public void endTurn() {
+        closeFrame(false);
+    }
+
     /** Returns whether the cut after the watermark has changes, and so needs {@link #endCut}. */
     public boolean isCutOpen() {
         return payload.size() > 0 || framesEndPosition.part() > 0;

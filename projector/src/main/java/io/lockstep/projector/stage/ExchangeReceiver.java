@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the streams that all partitions of an earlier stage send to this partition, in partition order. The initial step
- * takes one frame of each in turn, because otherwise all consumers would read from one machine at a time. Streams without
+ * changes to the next producer after each frame that is not full, because otherwise all consumers would read from one machine
+ * at a time. Streams without
  * frames are parked, so a step visits only their few watermarks.
  */
 public abstract class ExchangeReceiver extends Operator implements StageInput {
@@ -181,7 +182,7 @@ public abstract class ExchangeReceiver extends Operator implements StageInput {
         }
         if (frame.cut() > cut || frame.isLast()) {
             unreadSources.clear(sourceIndex);
-        } else if (stage.interleavesProducers()) {
+        } else if (stage.interleavesProducers() && frame.payload().length < Frame.TARGET_PAYLOAD_BYTES) {
             sourceIndex++;
         }
         return true;

@@ -139,6 +139,9 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         lastActiveCut = completedCut;
         state = new StageState(services.cache(), id.toStatePrefix(), stored != null);
         output = new StageOutput(id, routing, checkpoint, state, services, onFailure);
+        if (interleavesProducers()) {
+            output.startTurn();
+        }
         errorSink = output::writeError;
         fanOuts = new FanOutBudget(definition, id, checkpoint, services.cluster(), output, this::emitError);
         checkpointer = new Checkpointer(
@@ -360,7 +363,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         services.scheduler().wake(this);
     }
 
-    /** Returns whether the current step takes one frame from each producer of an exchange in turn. */
+    /** Returns whether the current step reads the producers of an exchange in turns. */
     boolean interleavesProducers() {
         return interleavesInitialExchanges && isInitialStep();
     }

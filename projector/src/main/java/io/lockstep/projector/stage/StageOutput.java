@@ -8,6 +8,7 @@ import io.lockstep.projector.output.StreamPublisher;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StoreUpdate;
 import io.lockstep.protocol.stream.ChangeFormat;
+import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.sql.SqlError;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Routes the changes of a stage to the output logs of its consumer partitions. */
 public final class StageOutput {
+    /** Lets evenly distributed changes fill most of one frame per turn. */
+    private static final int TURN_BYTES_PER_LOG = Frame.TARGET_PAYLOAD_BYTES * 3 / 4;
+
     /**
      * Where a stage sends its changes. A destination is an index into {@code consumerPartitions}, or
      * {@link EncodedChange#ALL_PARTITIONS}.
@@ -61,6 +65,7 @@ public final class StageOutput {
     private final EncodedChange buffer = new EncodedChange();
     private long unwrittenBytes;
     private long totalBytes;
+    private long turnEndBytes = Long.MAX_VALUE;
 
     StageOutput(
             StageId stageId,
@@ -104,10 +109,19 @@ public final class StageOutput {
                 partition == EncodedChange.ALL_PARTITIONS ? partition : routing.viewPartitionDestinations()[partition]);
     }
 
+    /**
+     * Until the current step ends, closes a frame of every log at intervals of the stage's output. An {@link ExchangeReceiver} then
+     * follows the progress of all producers, including those that have nothing for it.
+     */
+    void startTurn() {
+        turnEndBytes = isRelayed() ? totalBytes + (long) TURN_BYTES_PER_LOG * logs.length : Long.MAX_VALUE;
+    }
+
     /** Ends the cuts up to {@code cut}. Only the first of them may have changes. */
     void completeCuts(long cut) {
         openLogs.forEach(OutputLog::endCut);
         openLogs.clear();
+        turnEndBytes = Long.MAX_VALUE;
         watermark.advanceTo(cut);
     }
 
@@ -152,12 +166,23 @@ public final class StageOutput {
         int endIndex = destination == EncodedChange.ALL_PARTITIONS ? logs.length : destination + 1;
         boolean isLarge = change.valueLength() >= LargeArrays.MIN_BYTES;
         for (int i = Math.max(destination, 0); i < endIndex; i++) {
-            if (!logs[i].isCutOpen()) {
-                openLogs.add(logs[i]);
-            }
+            openCut(logs[i]);
             int byteCount = isLarge ? appendFrame(change, logs[i]) : appendChange(change, logs[i]);
             unwrittenBytes += byteCount;
             totalBytes += byteCount;
+        }
+        if (totalBytes >= turnEndBytes) {
+            for (OutputLog log : logs) {
+                openCut(log);
+                log.endTurn();
+            }
+            startTurn();
+        }
+    }
+
+    private void openCut(OutputLog log) {
+        if (!log.isCutOpen()) {
+            openLogs.add(log);
         }
     }
 

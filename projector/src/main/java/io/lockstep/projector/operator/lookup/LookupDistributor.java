@@ -66,7 +66,8 @@ public final class LookupDistributor extends Operator {
         keyEncoder = KeyEncoder.ofLeadingColumns(keyCount);
         key = new ReferencedKey(state, lookups.size());
         loader = context.createLoader(List.of(key.table()));
-        this.references = new ReadAheadOperator(context, references, List.of(key.table()), this::requestReferencedKey);
+        this.references = new ReadAheadOperator(context, references, List.of(key.table()), this::requestReferencedKey)
+                .prefetchCachedRecords();
     }
 
     /** Applies the lookups' changes first, so that a new reference receives only the final version of a row. */
