@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** When a leader leaves because of its disk. Node 0 leads at the start, and is the preferred leader throughout. */
 class DegradedDiskTest {
     private static final Duration SLOW_BLOCKING_TIME = Duration.ofSeconds(2);
+    private static final int ENTRIES_PER_BUSY_STEP = 40;
 
     private final RaftCluster cluster = RaftCluster.startCluster(3, 1);
 
@@ -45,6 +46,22 @@ class DegradedDiskTest {
             cluster.simulation.node(0).clearDiskFaults();
             assertThat(countLeaderChanges(11)).isZero();
         }
+    }
+
+    @Test
+    void shortPeriodOfSlowSyncsUnderLoadMovesTheLeader() {
+        cluster.simulation.node(0).setMaxBlockingTime(Duration.ofMillis(790));
+
+        assertThat(countLeaderChanges(2, ENTRIES_PER_BUSY_STEP)).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 400, 790})
+    void equallySlowDisksKeepTheLeaderUnderLoad(int maxBlockingMillis) {
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            cluster.simulation.node(nodeId).setMaxBlockingTime(Duration.ofMillis(maxBlockingMillis));
+        }
+        assertThat(countLeaderChanges(60, ENTRIES_PER_BUSY_STEP)).isZero();
     }
 
     @Test
@@ -104,12 +121,18 @@ class DegradedDiskTest {
         assertThat(cluster.waitForLeader(0).membership().voters()).containsExactly(1, 2, 3);
     }
 
-    /** Proposes ten entries per second, and asks every leader to hand over to node 0, as the placement would. */
     private long countLeaderChanges(int seconds) {
+        return countLeaderChanges(seconds, 1);
+    }
+
+    /** Proposes entries ten times a second, and asks every leader to hand over to node 0, as the placement would. */
+    private long countLeaderChanges(int seconds, int entriesPerStep) {
         long firstTerm = cluster.waitForLeader(0).term();
         for (int step = 0; step < 10 * seconds; step++) {
             cluster.findLeader(0).ifPresent(leader -> {
-                cluster.proposeRandomCommand(leader);
+                for (int i = 0; i < entriesPerStep; i++) {
+                    cluster.proposeRandomCommand(leader);
+                }
                 leader.transferLeadership(0);
             });
             cluster.simulation.runFor(Duration.ofMillis(100));

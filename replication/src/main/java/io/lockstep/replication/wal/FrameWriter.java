@@ -41,6 +41,8 @@ final class FrameWriter {
     private long durableLocation;
     private Runnable idleListener = this::flush;
     private long sequence;
+    private long appendedEntryCount;
+    private long entryCountAtLastSync;
     private boolean writing;
     private boolean hasWriteFailed;
 
@@ -106,6 +108,14 @@ final class FrameWriter {
         }
         // If all disks stall at once, no replica may still count as fast when the first counts as stalled.
         return Comparators.max(syncTimes.getHealth(), inFlightTicks > 1 ? DiskHealth.MODERATE : DiskHealth.FAST);
+    }
+
+    long appendedEntryCount() {
+        return appendedEntryCount;
+    }
+
+    void countAppendedEntry() {
+        appendedEntryCount++;
     }
 
     void tick() {
@@ -175,7 +185,8 @@ final class FrameWriter {
                 endNanos -> {
                     hasWriteFailed = endNanos.isEmpty();
                     if (endNanos.isPresent()) {
-                        syncTimes.recordSync(endNanos.getAsLong() - startNanos, endNanos.getAsLong());
+                        syncTimes.recordSync(endNanos.getAsLong() - startNanos, appendedEntryCount - entryCountAtLastSync, endNanos.getAsLong());
+ entryCountAtLastSync = appendedEntryCount;
                         onFrameDurable();
                     } else {
                         loop.schedule(WRITE_RETRY_NANOS, () -> writeFrame(frame));

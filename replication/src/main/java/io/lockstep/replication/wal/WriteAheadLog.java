@@ -34,7 +34,6 @@ public final class WriteAheadLog {
     private final SegmentCollector collector;
     private final long damageId;
 
-    private long appendedEntryCount;
     private long tickCount;
     private volatile long sizeBytes;
     private long usableDiskBytes = Long.MAX_VALUE;
@@ -93,7 +92,7 @@ public final class WriteAheadLog {
     }
 
     public long appendedEntryCount() {
-        return appendedEntryCount;
+        return writer.appendedEntryCount();
     }
 
     /** Sets what runs, instead of an immediate {@link #flush}, when a write has ended. */
@@ -159,7 +158,7 @@ public final class WriteAheadLog {
     }
 
     void countAppendedEntry() {
-        appendedEntryCount++;
+        writer.countAppendedEntry();
     }
 
     private final class ReplayVisitor implements WalFormat.RecordVisitor {
