@@ -1,5 +1,8 @@
 package io.lockstep.protocol.transfer;
 
+import io.lockstep.runtime.work.BackgroundScheduler;
+import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.transfer.TransferMessage.Entries;
@@ -24,13 +27,17 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves each {@link CheckpointDownload} from one snapshot. The owning role passes it the {@link Fetch} requests. */
+/**
+ * Serves each {@link CheckpointDownload} from one snapshot, at a priority that leaves the CPU to clients. It reads the next page while
+ * the previous one travels. The owning role passes it the {@link Fetch} requests. See journal/design/node-return.md.
+ */
 public final class CheckpointServer {
     public static final int PAGE_BYTES = 1 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointServer.class);
     private static final int MAX_TRANSFERS = 64;
     private static final int MAX_RUNNING_READS = 2;
+    private static final int MAX_PAGES_READ_AHEAD = 4;
     private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
     /** Decides whether the store now holds a complete checkpoint under {@code prefix}, at {@code minimumCut} or later. */
@@ -43,6 +50,18 @@ public final class CheckpointServer {
         final CheckpointReader reader;
         Cancellable idleTimer = Cancellable.NONE;
         boolean isReading;
+
+        /** Whether the running read or {@link #page} was started before its request. */
+        boolean isAhead;
+
+        /** The start of the running read, or of {@link #page}. */
+        byte @Nullable [] fromKey;
+
+        @Nullable Entries page;
+
+        /** Answers the latest request for that page. */
+        @Nullable Consumer<Message> responder;
+
         int consecutiveFailureCount;
 
         Transfer(CheckpointReader reader) {
@@ -83,24 +102,55 @@ public final class CheckpointServer {
             responder.accept(new Refused());
             return;
         }
-        if (transfer.isReading) {
+        boolean isCurrentPage = Arrays.equals(fetch.fromKey(), transfer.fromKey);
+        if (transfer.isReading && !isCurrentPage) {
             return;
         }
+        transfer.responder = responder;
+        if (isCurrentPage && transfer.page != null) {
+            sendPage(transfer, fetch, transfer.page);
+        } else if (!transfer.isReading) {
+            startRead(transfer, fetch, fetch.fromKey());
+        }
+    }
+
+    private void sendPage(Transfer transfer, Fetch fetch, Entries page) {
+        requireNonNull(transfer.responder).accept(page);
+        transfer.responder = null;
+        transfer.page = null;
+        transfer.isAhead = false;
+        if (page.nextKey() != null
+                && page.packedEntries().length < 2 * PAGE_BYTES
+                && transfers.values().stream().filter(other -> other.isAhead).count() < MAX_PAGES_READ_AHEAD) {
+            transfer.isAhead = true;
+            startRead(transfer, fetch, page.nextKey());
+        } else {
+            restartIdleTimer(transfer, fetch);
+        }
+    }
+
+    private void startRead(Transfer transfer, Fetch fetch, byte @Nullable [] fromKey) {
         transfer.isReading = true;
+        transfer.fromKey = fromKey;
+        transfer.page = null;
         transfer.idleTimer.cancel();
-        waitingReads.add(() -> loop.runBlocking(
-                () -> readPage(transfer.reader, fetch),
+        waitingReads.add(() -> loop.runInBackground(
+                () -> readPage(transfer.reader, fromKey),
                 page -> {
                     transfer.consecutiveFailureCount = 0;
-                    responder.accept(page);
+                    transfer.page = page;
                     finishRead(transfer, fetch);
+                    if (transfer.responder != null) {
+                        sendPage(transfer, fetch, page);
+                    }
                 },
                 failure -> {
                     LOG.warn("Cannot read the checkpoint for transfer {}", fetch.transferId(), failure);
                     finishRead(transfer, fetch);
-                    // The error may be transient and this the last replica. Without a response, the request is
-                    // repeated.
-                    if (++transfer.consecutiveFailureCount >= CheckpointDownload.MAX_ATTEMPTS) {
+                    Consumer<Message> responder = transfer.responder;
+                    transfer.responder = null;
+                    // The error may be transient and this the last replica. Without a response, the request is repeated.
+                    if (responder != null && ++transfer.consecutiveFailureCount >= CheckpointDownload.MAX_ATTEMPTS) {
                         responder.accept(new Refused());
                         onReadFailure.accept(fetch, failure);
                     }
@@ -110,13 +160,18 @@ public final class CheckpointServer {
 
     private void finishRead(Transfer transfer, Fetch fetch) {
         transfer.isReading = false;
-        // The snapshot outlives the last page, so that a duplicated request cannot open a different one.
+        restartIdleTimer(transfer, fetch);
+        runningReadCount--;
+        startNextRead();
+    }
+
+    /** The snapshot outlives the last page, so that a duplicated request cannot open a different one. */
+    private void restartIdleTimer(Transfer transfer, Fetch fetch) {
+        transfer.idleTimer.cancel();
         transfer.idleTimer = loop.schedule(IDLE_TIMEOUT_NANOS, () -> {
             transfers.remove(fetch.transferId());
             closeReader(transfer.reader);
         });
-        runningReadCount--;
-        startNextRead();
     }
 
     private void startNextRead() {
@@ -143,10 +198,11 @@ public final class CheckpointServer {
                 failure -> LOG.warn("Cannot close a checkpoint", failure));
     }
 
-    private static Entries readPage(CheckpointReader reader, Fetch fetch) throws IOException {
+    private static Entries readPage(CheckpointReader reader, byte @Nullable [] fromKey) throws IOException {
         ByteWriter entries = new ByteWriter();
         AtomicReference<byte[]> nextKey = new AtomicReference<>();
-        reader.scan(fetch.fromKey(), (key, value) -> {
+        reader.scan(fromKey, (key, value) -> {
+            BackgroundScheduler.yieldIfDue();
             if (entries.size() >= PAGE_BYTES) {
                 nextKey.set(key);
                 return false;

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Serves snapshots of one group, one chunk per request. They hold only committed state, so any replica may. */
+/** Serves snapshots of one group, one chunk per request, and reads each while the previous one travels. They hold only committed state, so any replica may. */
 final class SnapshotSender {
     private static final int IDLE_TIMEOUT_TICKS = 100;
 
@@ -46,7 +46,7 @@ final class SnapshotSender {
             if (transfer != null) {
                 transfer.close();
             }
-            transfer = new Transfer(receiverId, request.transferId(), stateMachine.openSnapshot());
+            transfer = new Transfer(receiverId, request.groupId(), request.transferId(), stateMachine.openSnapshot());
             transfers.put(receiverId, transfer);
         }
         transfer.sendChunk(request);
@@ -72,17 +72,21 @@ final class SnapshotSender {
 
     private final class Transfer {
         private final int receiverId;
+        private final int groupId;
         private final long transferId;
         private final long snapshotId = host.random().nextLong();
         private final SnapshotReader reader;
         private final Membership membership;
         private @Nullable SnapshotChunk sentChunk;
+        private @Nullable SnapshotChunk unsentChunk;
+        private boolean isChunkRequested;
         private int servedAttempt;
         private int idleTicks;
         private boolean reading;
         private boolean closed;
 
-        Transfer(int receiverId, long transferId, SnapshotReader reader) {
+        Transfer(int receiverId, int groupId, long transferId, SnapshotReader reader) {
+ this.groupId = groupId;
             this.receiverId = receiverId;
             this.transferId = transferId;
             this.reader = reader;
@@ -91,25 +95,35 @@ final class SnapshotSender {
 
         void sendChunk(SnapshotRequest request) {
             idleTicks = 0;
-            long nextChunkIndex = sentChunk == null ? 0 : sentChunk.chunkIndex() + 1;
+            long nextChunkIndex = getNextChunkIndex();
             if (sentChunk != null && request.chunkIndex() == sentChunk.chunkIndex()) {
                 repeatChunkIfLost(request, sentChunk);
             } else if (request.chunkIndex() > nextChunkIndex) {
                 sendStatus(receiverId, request, ChunkState.UNKNOWN_TRANSFER);
-            } else if (request.chunkIndex() == nextChunkIndex && reading) {
+            } else if (request.chunkIndex() == nextChunkIndex && isChunkRequested) {
                 sendStatus(receiverId, request, ChunkState.READING);
             } else if (request.chunkIndex() == nextChunkIndex) {
-                reading = true;
+                isChunkRequested = true;
                 servedAttempt = request.attempt();
+                advanceTransfer();
+            }
+        }
+
+        private long getNextChunkIndex() {
+            return sentChunk == null ? 0 : sentChunk.chunkIndex() + 1;
+        }
+
+        private void advanceTransfer() {
+            if (isChunkRequested && unsentChunk != null) {
+                sentChunk = unsentChunk;
+                unsentChunk = null;
+                isChunkRequested = false;
+                host.send(receiverId, state, sentChunk);
+            }
+            if (!reading && unsentChunk == null && (sentChunk == null || !sentChunk.last())) {
+                reading = true;
                 reader.readChunk((bytes, last) -> onChunkRead(new SnapshotChunk(
-                        request.groupId(),
-                        transferId,
-                        snapshotId,
-                        nextChunkIndex,
-                        reader.position(),
-                        membership,
-                        bytes,
-                        last)));
+                        groupId, transferId, snapshotId, getNextChunkIndex(), reader.position(), membership, bytes, last)));
             }
         }
 
@@ -135,8 +149,8 @@ final class SnapshotSender {
             if (closed) {
                 reader.close();
             } else {
-                sentChunk = chunk;
-                host.send(receiverId, state, chunk);
+                unsentChunk = chunk;
+                advanceTransfer();
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.lockstep.view.replica;
 
+import com.google.common.collect.Iterables;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -437,6 +438,8 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         // Many new replicas at once spread over the siblings, starting with those that are not copying themselves.
         List<Integer> siblingIds = new ArrayList<>(liveIds);
         Collections.shuffle(siblingIds, new SplittableRandom(context.runtime().nodeId()));
+        // So do the indexes of one node.
+        Collections.rotate(siblingIds, Iterables.indexOf(metadata.dataflows().keySet(), id -> id == key.dataflowId()));
         siblingIds.sort(Comparator.comparing(nodeId -> !metadata.isResponsive(nodeId)));
         isBusy = true;
         Address sibling = Service.VIEW.addressOn(siblingIds.get(Math.floorMod(copyAttemptCount++, siblingIds.size())));
