@@ -1,5 +1,7 @@
 package io.lockstep.runtime;
 
+import java.util.stream.IntStream;
+import java.util.function.IntConsumer;
 import io.lockstep.runtime.memory.LargeArrays;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.random.RandomGenerator;
@@ -29,6 +31,14 @@ public interface NodeRuntime {
 
     /** Returns the thread-safe source of values that clients must not predict: salts, nonces, cancel keys and UUIDs. */
     RandomGenerator secretRandom();
+
+    /**
+     * Runs {@code task} for the indexes below {@code count} on as many cores as are useful, at full priority. Blocks, so only
+     * blocking work may call it.
+     */
+    default void runInParallel(int count, IntConsumer task) {
+        IntStream.range(0, count).forEach(task);
+    }
 
     /** Stops the node as a crash would, for faults after which its state cannot be trusted. */
     void halt(Throwable cause);

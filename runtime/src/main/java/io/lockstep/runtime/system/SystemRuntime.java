@@ -1,5 +1,6 @@
 package io.lockstep.runtime.system;
 
+import java.util.function.IntConsumer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -185,6 +186,11 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     @Override
     public RandomGenerator secretRandom() {
         return secretRandom;
+    }
+
+    @Override
+    public void runInParallel(int count, IntConsumer task) {
+        IntStream.range(0, count).parallel().forEach(task);
     }
 
     @Override

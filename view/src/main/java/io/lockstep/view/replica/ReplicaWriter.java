@@ -271,7 +271,8 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     private boolean stepTables(boolean acceptsFrames, long maxBatchBytes) {
         advanceRetention();
-        if (context.memory().canPreload()) {
+        // A slice that arrives during a batch is discarded.
+        if (context.memory().canPreload() && !isBatchUnfinished && input.getQueuedBytes() < MIN_BATCH_BYTES) {
             loader.preloadSlice();
         }
         if (loader.isLoading()) {
