@@ -276,6 +276,32 @@ class DegradedNodeSimulationTest extends ScriptedSimulationBase {
         }
     }
 
+    @Test
+    void nodesBecomeReadyWhileNoProjectorOfAViewCanRecover() {
+        startCluster(
+                8,
+                new ClusterSettings(2, 3, 1, 0, 1, 2, 300),
+                id -> id < 3
+                        ? List.of(Role.CONTROLLER, Role.SHARD)
+                        : id < 5 ? List.of(Role.PROJECTOR) : List.of(Role.VIEW, Role.GATEWAY));
+        ScriptedSession session = openSession(5);
+        session.execute(CREATE_TABLE, "CREATE MATERIALIZED VIEW copies AS SELECT k, i FROM items");
+        simulation
+                .network()
+                .setInterceptor((_, _, message) -> message instanceof ShardMessage.StreamRanges ? null : message);
+        writeToShardZero(session, Duration.ofSeconds(1));
+        List<Integer> restartedIds = List.of(3, 4, 6);
+        for (int nodeId : restartedIds) {
+            simulation.node(nodeId).kill();
+            cluster.startNode(nodeId);
+        }
+
+        writeToShardZero(session, Duration.ofSeconds(10));
+        assertThat(restartedIds).noneMatch(cluster::isCaughtUp);
+        writeToShardZero(session, Duration.ofSeconds(25));
+        assertThat(restartedIds).allMatch(cluster::isCaughtUp, "is ready");
+    }
+
     /** Inserts 40 MB, and waits until a new replica needs a snapshot. */
     private void insertRowsAndTruncateLogs(ScriptedSession session) {
         session.execute(CREATE_TABLE);

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 public final class BacklogMonitor {
     private static final long MIN_REPORTED_LAG_MILLIS = 200;
     private static final long FAR_BEHIND_MILLIS = 3000;
+    private static final long FAR_BEHIND_DURING_RECOVERY_MILLIS = 30_000;
 
     /** Longer than an overloaded dataflow needs for one cut. */
     private static final long MIN_STALL_MILLIS = 750;
@@ -101,17 +102,17 @@ public final class BacklogMonitor {
                 activeRetainedCut);
     }
 
-    /** A dataflow that waits for a recovering projector does not count, because that recovery will end its lag. */
+    /** The recovery of a projector usually ends the lag of a dataflow that waits for it, so that needs a longer lag to count. */
     private boolean isFarBehind(Dataflow dataflow) {
-        return dataflow.projectorNodeIds().stream()
-                        .allMatch(nodeIds -> nodeIds.stream().anyMatch(this::isUp))
-                && IntStream.range(0, dataflow.viewNodeIds().size())
-                        .anyMatch(partition -> health.listViewPositions(dataflow, partition, this::isUp).stream()
-                                        .mapToLong(position ->
-                                                cuts.computeLagMillis(position.appliedCut(), position.knownCut()))
-                                        .min()
-                                        .orElse(0)
-                                >= FAR_BEHIND_MILLIS);
+        boolean areProjectorsUp = dataflow.projectorNodeIds().stream()
+                .allMatch(nodeIds -> nodeIds.stream().anyMatch(this::isUp));
+        long minLagMillis = areProjectorsUp ? FAR_BEHIND_MILLIS : FAR_BEHIND_DURING_RECOVERY_MILLIS;
+        return IntStream.range(0, dataflow.viewNodeIds().size())
+                .anyMatch(partition -> health.listViewPositions(dataflow, partition, this::isUp).stream()
+                                .mapToLong(position -> cuts.computeLagMillis(position.appliedCut(), position.knownCut()))
+                                .min()
+                                .orElse(0)
+                        >= minLagMillis);
     }
 
     private boolean isUp(int nodeId) {
