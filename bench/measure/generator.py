@@ -7,10 +7,11 @@ import subprocess
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import asdict
 
 from announcements import Announcement, Announcer, follow_announcements
+from history import create_command, get_history_path
 from hosts import Context, Host, sleep_until
 from sampler import INTERVAL_SECONDS, Counters, measure_round_trip_millis, start_sampler
 from schedule import Step
@@ -73,6 +74,18 @@ class Generator:
             process.terminate()
             process.wait()
 
+    @contextmanager
+    def record_history(self, step: Step, announcement: Announcement) -> Iterator[None]:
+        step_index, start_time, launcher = announcement.step_index, announcement.start_time, self.context.launcher
+        path = str(get_history_path(self.context.output_directory, step_index))
+        seconds = math.ceil(start_time + step.warmup + step.seconds - time.time())
+        options = [f"--clients={step.history_clients}", f"--duration={seconds}", "--skip-admin"]
+        recorder = self.start_command(step_index, create_command(launcher, "record", *options, path))
+        yield
+        checker = create_command(launcher, "check", "--skip-admin", path)
+        exit_code = recorder.wait() or self.start_command(step_index, checker).wait()
+        self.context.record_event("history", step_index=step_index, start_time=start_time, exit_code=exit_code)
+
     def send_traffic(self, step: Step, announcement: Announcement) -> int:
         if step.gateway_options is None:
             return self.run_benchmark(step, announcement)
@@ -125,7 +138,8 @@ class Generator:
             if step.sql:
                 arguments = (step_index, step.sql, announcement.start_time + step.warmup)
                 threading.Thread(target=self.run_sql, args=arguments, daemon=True).start()
-            return self.send_traffic(step, announcement)
+            with self.record_history(step, announcement) if step.history_clients else nullcontext():
+                return self.send_traffic(step, announcement)
         sleep_until(announcement.start_time)
         if step.kind == "load":
             return self.load_data(step_index)

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from history import print_history
 from machine_tables import print_activity, print_cores, print_long_jobs, print_sizes, print_stages
 from recordings import Event, Recording, read_recordings
 from sampler import INTERVAL_SECONDS
@@ -174,9 +175,13 @@ def print_report(directories: list[Path], launcher: Path, prints_all_windows: bo
     for traffic in traffics:
         if prints_all_windows or traffic.step.faults or traffic.step.slow_seconds:
             print_windows(traffic, servers)
+    histories = generators[0].list_events("history")
+    for event in histories:
+        print_history(schedule.steps[event["step_index"]].name, event, generators[0].directory, servers)
     return (
         len(finished) == len(schedule.steps)
         and all(event["exit_code"] == 0 for *_, event in [*finished, *jobs])
+        and all(event["exit_code"] == 0 for event in histories)
         and all(
             traffic.verdict == "held" and len(traffic.reports_by_generator) == run["generator_count"]
             for traffic in traffics

@@ -43,6 +43,7 @@ class Step:
     noise: bool = False
     slow_seconds: int | None = None
     sql: str | None = None
+    history_clients: int = 0
     faults: list[Fault] = field(default_factory=list)
 
     def __post_init__(self) -> None:

@@ -1,7 +1,5 @@
 package io.lockstep.protocol.transfer;
 
-import io.lockstep.runtime.work.BackgroundScheduler;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -12,9 +10,11 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.work.BackgroundScheduler;
 import io.lockstep.storage.StateStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -57,10 +57,12 @@ public final class CheckpointServer {
         /** The start of the running read, or of {@link #page}. */
         byte @Nullable [] fromKey;
 
-        @Nullable Entries page;
+        @Nullable
+        Entries page;
 
         /** Answers the latest request for that page. */
-        @Nullable Consumer<Message> responder;
+        @Nullable
+        Consumer<Message> responder;
 
         int consecutiveFailureCount;
 
@@ -149,7 +151,8 @@ public final class CheckpointServer {
                     finishRead(transfer, fetch);
                     Consumer<Message> responder = transfer.responder;
                     transfer.responder = null;
-                    // The error may be transient and this the last replica. Without a response, the request is repeated.
+                    // The error may be transient and this the last replica. Without a response, the request is
+                    // repeated.
                     if (responder != null && ++transfer.consecutiveFailureCount >= CheckpointDownload.MAX_ATTEMPTS) {
                         responder.accept(new Refused());
                         onReadFailure.accept(fetch, failure);

@@ -86,7 +86,7 @@ final class SnapshotSender {
         private boolean closed;
 
         Transfer(int receiverId, int groupId, long transferId, SnapshotReader reader) {
- this.groupId = groupId;
+            this.groupId = groupId;
             this.receiverId = receiverId;
             this.transferId = transferId;
             this.reader = reader;
@@ -123,7 +123,14 @@ final class SnapshotSender {
             if (!reading && unsentChunk == null && (sentChunk == null || !sentChunk.last())) {
                 reading = true;
                 reader.readChunk((bytes, last) -> onChunkRead(new SnapshotChunk(
-                        groupId, transferId, snapshotId, getNextChunkIndex(), reader.position(), membership, bytes, last)));
+                        groupId,
+                        transferId,
+                        snapshotId,
+                        getNextChunkIndex(),
+                        reader.position(),
+                        membership,
+                        bytes,
+                        last)));
             }
         }
 

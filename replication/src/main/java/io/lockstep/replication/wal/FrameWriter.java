@@ -185,8 +185,11 @@ final class FrameWriter {
                 endNanos -> {
                     hasWriteFailed = endNanos.isEmpty();
                     if (endNanos.isPresent()) {
-                        syncTimes.recordSync(endNanos.getAsLong() - startNanos, appendedEntryCount - entryCountAtLastSync, endNanos.getAsLong());
- entryCountAtLastSync = appendedEntryCount;
+                        syncTimes.recordSync(
+                                endNanos.getAsLong() - startNanos,
+                                appendedEntryCount - entryCountAtLastSync,
+                                endNanos.getAsLong());
+                        entryCountAtLastSync = appendedEntryCount;
                         onFrameDurable();
                     } else {
                         loop.schedule(WRITE_RETRY_NANOS, () -> writeFrame(frame));

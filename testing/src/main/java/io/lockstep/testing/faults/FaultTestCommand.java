@@ -26,7 +26,12 @@ public final class FaultTestCommand {
 
     @Command(name = "record", description = "Create the ledger schema and record client operations.")
     void recordHistory(
-            @Option(names = "--url", paramLabel = "URL", required = true, description = "A libpq URL with every node.")
+            @Option(
+                            names = "--url",
+                            paramLabel = "URL",
+                            required = true,
+                            defaultValue = "${env:LOCKSTEP_URL}",
+                            description = "A libpq URL with every node.")
                     String url,
             @Option(
                             names = "--duration",
@@ -55,9 +60,15 @@ public final class FaultTestCommand {
     @Command(
             name = "check",
             description = "Check a history against each promise. Exits with 1 after a violation or too few checks.")
-    int checkHistory(@Parameters(paramLabel = "HISTORY_FILE") Path historyPath) throws IOException {
+    int checkHistory(
+            @Option(
+                            names = "--skip-admin",
+                            description = "The history was recorded with this option, so it has no rebuilds.")
+                    boolean skipsAdmin,
+            @Parameters(paramLabel = "HISTORY_FILE") Path historyPath)
+            throws IOException {
         CheckReport report = CheckReport.checkHistory(new History(HistoryFile.readOperations(historyPath)));
         System.out.print(report.text());
-        return report.hasPassed() ? 0 : 1;
+        return (skipsAdmin ? report.excludeRebuilds() : report).hasPassed() ? 0 : 1;
     }
 }

@@ -109,7 +109,8 @@ public final class BacklogMonitor {
         long minLagMillis = areProjectorsUp ? FAR_BEHIND_MILLIS : FAR_BEHIND_DURING_RECOVERY_MILLIS;
         return IntStream.range(0, dataflow.viewNodeIds().size())
                 .anyMatch(partition -> health.listViewPositions(dataflow, partition, this::isUp).stream()
-                                .mapToLong(position -> cuts.computeLagMillis(position.appliedCut(), position.knownCut()))
+                                .mapToLong(
+                                        position -> cuts.computeLagMillis(position.appliedCut(), position.knownCut()))
                                 .min()
                                 .orElse(0)
                         >= minLagMillis);

@@ -51,6 +51,13 @@ public record CheckReport(List<String> failedCheckers, List<String> inconclusive
         return new CheckReport(failedCheckers, inconclusiveCheckers, text.toString());
     }
 
+    /** Returns a report that does not require any read during a rebuild. */
+    public CheckReport excludeRebuilds() {
+        List<String> remaining = new ArrayList<>(inconclusiveCheckers);
+        remaining.remove(WholeRebuildChecker.class.getSimpleName());
+        return new CheckReport(failedCheckers, remaining, text);
+    }
+
     public boolean hasPassed() {
         return failedCheckers.isEmpty() && inconclusiveCheckers.isEmpty();
     }
