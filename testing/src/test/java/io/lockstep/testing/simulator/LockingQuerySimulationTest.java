@@ -56,6 +56,19 @@ class LockingQuerySimulationTest extends ScriptedSimulationBase {
         assertThat(listLockedJobIds()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void skipsALockedRowWhileTheSchemaChanges(int elapsedTrips) {
+        other.execute("BEGIN", "SELECT FROM jobs WHERE id = 1 FOR UPDATE");
+        delayMessagesFrom(GATEWAY_ID, Duration.ofMillis(200));
+        reader.sendQuery("BEGIN; " + NEXT_JOBS + "3 FOR UPDATE SKIP LOCKED");
+        simulation.runFor(Duration.ofMillis(200L * elapsedTrips));
+        openSession(1).execute("ALTER TABLE jobs ADD COLUMN note text");
+
+        // The change ends each transaction that already has a lock, which can be either one.
+        assertThat(reader.awaitResult()).isIn("2;3;4", "1;2;3", "ERROR 40001");
+    }
+
     @Test
     void joinLocksEveryTable() {
         reader.execute("BEGIN", "SELECT FROM jobs j JOIN owners o ON o.id = owner_id WHERE j.id IN (2, 4) FOR UPDATE");
