@@ -18,6 +18,7 @@ import io.lockstep.projector.state.StoreWriter;
 import io.lockstep.protocol.StuckTaskErrors;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.ControllerClient;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaFailures;
@@ -178,11 +179,13 @@ final class ProjectorWorker {
             stopReplicas(failure);
             resources.onStoreFailure().accept(failure);
         });
+        var controller = new ControllerClient(runtime, lane, cluster);
         return new ProjectorServices(
                 cluster,
                 rpc,
                 new StageServices(
                         cluster,
+                        controller,
                         store,
                         writer,
                         cache,
@@ -196,6 +199,7 @@ final class ProjectorWorker {
                         runtime,
                         lane,
                         cluster,
+                        controller,
                         resources.memory().input(),
                         resources.dirtyBudgetBytes(),
                         scheduler::wake),

@@ -75,7 +75,7 @@ final class FakeShards {
         return new Cut(
                 number,
                 0,
-                0,
+                number * 20_000,
                 new long[shardCount()],
                 logs.stream().mapToLong(List::size).toArray());
     }

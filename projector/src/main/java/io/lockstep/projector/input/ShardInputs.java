@@ -56,6 +56,7 @@ public final class ShardInputs {
             NodeRuntime runtime,
             int lane,
             ClusterView cluster,
+            ControllerClient controller,
             InputMemory memory,
             long memoryBytes,
             Runnable onProgress) {
@@ -68,13 +69,7 @@ public final class ShardInputs {
         var changeStreams = new ChangeStreamClient(runtime, lane, cluster, onProgress);
         scanner = new ShardScanner(runtime, lane, cluster);
         assemblerContext = new CutAssembler.Context(
-                runtime.loop(lane),
-                cluster,
-                changeStreams,
-                new ControllerClient(runtime, lane, cluster),
-                memory.entries(),
-                memory.cuts(),
-                onProgress);
+                runtime.loop(lane), cluster, changeStreams, controller, memory.entries(), memory.cuts(), onProgress);
     }
 
     /** Deletes the spilled cuts of an earlier process. Blocks. */

@@ -7,7 +7,7 @@ public interface FanOutPolicy {
         APPLY,
         /** They stay buffered, and the cut is skipped. */
         DEFER,
-        /** The decision needs newer metadata, whose arrival runs the stage again. */
+        /** The decision needs newer metadata or an old cut, whose arrival runs the stage again. */
         WAIT
     }
 

@@ -219,8 +219,9 @@ final class Checkpointer {
                 completedCut,
                 firstRetainedCut,
                 ledger.getExtents(),
-                fanOuts.getInitialDebtRows(),
-                fanOuts.isDeferring());
+                fanOuts.getDebtRows(),
+                fanOuts.isDeferring(),
+                fanOuts.getRepaidMicros());
         update.put(stageId.toCheckpointKey(), StageCheckpoint.CODEC.encode(checkpoint));
         checkpointCut = completedCut;
         isRequested = false;

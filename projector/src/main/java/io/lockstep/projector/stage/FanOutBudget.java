@@ -1,8 +1,13 @@
 package io.lockstep.projector.stage;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.math.LongMath;
 import io.lockstep.projector.operator.FanOutPolicy;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.CutIterator;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.FanOutProgress;
 import io.lockstep.protocol.cluster.MergedCuts;
@@ -10,30 +15,34 @@ import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.stream.StreamId;
 
 /**
- * Limits the fan-outs of one stage. The rows that its joins rewrite are a debt, which each cut reduces. While the debt
+ * Limits the fan-outs of one stage. The rows that its joins rewrite are a debt, which is repaid as the cuts' times advance. While the debt
  * exceeds the budget, further fan-outs are deferred to the end of a span of {@link MergedCuts}, which the controller
  * announces once the view has caught up. The debt depends only on the input, so replicas defer the same changes.
  * See journal/design/fan-out-backlogs.md.
  */
 final class FanOutBudget implements FanOutPolicy {
-    /** With the default budget and a cut every 5 ms, this repays 200,000 rows per second. */
-    private static final int CUTS_PER_BUDGET = 128;
+    /** With the default budget, this repays 400,000 rows per second, which one view writer can apply. */
+    private static final long MICROS_PER_BUDGET = MILLISECONDS.toMicros(330);
 
     private final DataflowDefinition definition;
     private final ClusterView cluster;
+    private final CutIterator cuts;
     private final StageOutput output;
     private final StepContext.ErrorSink errors;
     private final boolean isViewStage;
-    private final long repaidRowsPerCut;
     private final long minLargeRowCount;
 
-    /** The debt at cut 0 that would leave the current debt now, so that idle cuts need no update. */
-    private long initialDebtRows;
+    /** The debt from the earlier steps. */
+    private long debtRows;
+
+    /** The time of the cut up to which {@link #debtRows} is repaid. Only large changes need that time, and so advance it. */
+    private long repaidMicros;
 
     /** Whether the stream holds {@link MergedCuts#SKIPPED_CUT_ERROR}. */
     private boolean isDeferring;
 
     private long stepCut;
+    private long repaidCut = ReplicaProgress.NO_CUT;
     private boolean isInitialStep;
     private boolean endsSpan;
     private boolean isWaiting;
@@ -47,21 +56,27 @@ final class FanOutBudget implements FanOutPolicy {
             StageId id,
             StageCheckpoint checkpoint,
             ClusterView cluster,
+            CutIterator cuts,
             StageOutput output,
             StepContext.ErrorSink errors) {
         this.definition = definition;
         this.cluster = cluster;
+        this.cuts = cuts;
         this.output = output;
         this.errors = errors;
         isViewStage = id.stage() == StreamId.VIEW_STAGE;
-        repaidRowsPerCut = definition.fanOutBudgetRows() / CUTS_PER_BUDGET;
         minLargeRowCount = DataflowDefinition.computeMinLargeRowCount(definition.fanOutBudgetRows());
-        initialDebtRows = checkpoint.initialDebtRows();
+        debtRows = checkpoint.debtRows();
+        repaidMicros = checkpoint.repaidMicros();
         isDeferring = checkpoint.isDeferring();
     }
 
-    long getInitialDebtRows() {
-        return initialDebtRows;
+    long getDebtRows() {
+        return debtRows;
+    }
+
+    long getRepaidMicros() {
+        return repaidMicros;
     }
 
     boolean isDeferring() {
@@ -98,9 +113,7 @@ final class FanOutBudget implements FanOutPolicy {
             errors.accept(MergedCuts.SKIPPED_CUT_ERROR, -1);
             isDeferring = false;
         }
-        if (endsSpan || joinedRowCount > 0) {
-            initialDebtRows = stepCut * repaidRowsPerCut + (endsSpan ? 0 : computeDebtRows()) + joinedRowCount;
-        }
+        debtRows = (endsSpan ? 0 : debtRows) + joinedRowCount;
         expectedRowCount = joinedRowCount;
         recordProgress();
     }
@@ -130,7 +143,10 @@ final class FanOutBudget implements FanOutPolicy {
 
     @Override
     public Decision decide() {
-        if (endsSpan || (!isDeferring && computeDebtRows() <= definition.fanOutBudgetRows())) {
+        if (!tryRepayDebt()) {
+            return Decision.WAIT;
+        }
+        if (endsSpan || (!isDeferring && debtRows <= definition.fanOutBudgetRows())) {
             return Decision.APPLY;
         }
         if (!isDeferring) {
@@ -154,8 +170,21 @@ final class FanOutBudget implements FanOutPolicy {
         joinedRowCount++;
     }
 
-    /** Returns the debt from the earlier steps. */
-    private long computeDebtRows() {
-        return Math.max(0, initialDebtRows - stepCut * repaidRowsPerCut);
+    /** Returns false while the cut of the step is being fetched. */
+    private boolean tryRepayDebt() {
+        if (repaidCut != stepCut) {
+            Cut cut = cuts.findCut(stepCut);
+            if (cut == null) {
+                return false;
+            }
+            // A new leader of the controller may have an earlier clock.
+            long elapsedMicros = Math.max(0, cut.timeMicros() - repaidMicros);
+            debtRows -= Math.min(
+                    debtRows,
+                    LongMath.saturatedMultiply(elapsedMicros, definition.fanOutBudgetRows()) / MICROS_PER_BUDGET);
+            repaidMicros = cut.timeMicros();
+            repaidCut = stepCut;
+        }
+        return true;
     }
 }

@@ -18,6 +18,7 @@ import io.lockstep.projector.state.StateLoader;
 import io.lockstep.projector.state.StateTable;
 import io.lockstep.projector.state.StoreUpdate;
 import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.CutIterator;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.FanOutProgress;
@@ -143,7 +144,14 @@ public final class Stage implements StepContext, SharedWatermark.Member {
             output.startTurn();
         }
         errorSink = output::writeError;
-        fanOuts = new FanOutBudget(definition, id, checkpoint, services.cluster(), output, this::emitError);
+        fanOuts = new FanOutBudget(
+                definition,
+                id,
+                checkpoint,
+                services.cluster(),
+                new CutIterator(services.cluster(), services.controller(), this::wake),
+                output,
+                this::emitError);
         checkpointer = new Checkpointer(
                 id, checkpoint, state, output, fanOuts, !definition.isChangeFeed(), services, this::wake);
     }

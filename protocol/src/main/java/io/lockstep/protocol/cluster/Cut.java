@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One committed log position per shard. Numbers are consecutive, cut 0 is empty, and no index ever decreases.
  *
- * @param timeMicros the controller's wall clock, for reporting lag only
+ * @param timeMicros the controller's wall clock, for measuring lag and rates; it can go backwards
  * @param terms the term of the last included entry, by shard; must not be modified
  * @param indexes the index of the last included entry, by shard; must not be modified
  * @param committedPrepares see {@link #getCommittedPrepares}; null if no shard has any

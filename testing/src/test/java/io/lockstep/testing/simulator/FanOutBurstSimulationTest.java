@@ -71,6 +71,20 @@ class FanOutBurstSimulationTest extends ScriptedSimulationBase {
         }
     }
 
+    /** The cluster is otherwise idle, so it makes few cuts. */
+    @Test
+    void fanOutsBelowTheRepaymentRateAreNotDeferred() {
+        createView(1, 8000, TuningConfig.DEFAULT);
+
+        for (int i = 0; i < 8; i++) {
+            long startNanos = simulation.nowNanos();
+            raisePrice();
+            assertThat(writer.execute(READ_PAGE)).isEqualTo(Integer.toString(price));
+            assertThat(simulation.nowNanos() - startNanos).isLessThan(MILLISECONDS.toNanos(100));
+            simulation.runFor(Duration.ofMillis(500));
+        }
+    }
+
     @Test
     void repricingsInOneTransactionCostOneFanOut() {
         createView(1, 1000, TuningConfig.DEFAULT);
