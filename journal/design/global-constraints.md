@@ -75,3 +75,17 @@ and `stock` shares its lock with `products`.
 
 A foreign key to a unique index would use the entry as the parent key. That needs `FindRows`, `ListKeys` and `UncoveredInsertions` for index entries, a fence on each released entry, and the same for a local
 index, whose entries may not exist yet.
+
+## References to unique columns, and deferred uniqueness
+
+Schemas that reference a code or an email address could not be created, nor could a sortable list with `UNIQUE (list, rank) DEFERRABLE`. The options were compared by reasoning, and none was timed.
+
+| Option for the references | Outcome |
+| --- | --- |
+| Extend the shards' check, parent key caches and fences to index entries | Children would share the key and usually need no request. But five mechanisms identify a parent by a row's storage key, and a local index has no entries until its value is next written. |
+| **The gateway locks what a removal must lock anyway** | Chosen. It adds no message and no state to a shard, and the removal needs no fence on every shard. Children of one parent wait for each other, as writers of a hot row do. |
+
+A deferrable constraint is a global index even if it includes the shard key, because a shard checks a local index row by row and could not hold a duplicate. Sending only the net change of the entries
+at the commit needs no representation of a duplicate either. The cost is that the constraint serves no range scan.
+
+`ConstraintSimulationTest` draws the three kinds of parent key for the same races, and `unique-keys.sql` compares both features with PostgreSQL.

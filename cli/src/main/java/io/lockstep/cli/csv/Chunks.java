@@ -85,9 +85,11 @@ final class Chunks {
             rows.forEachOrdered(row -> {
                 Object[] values = converter.convert(row);
                 long line = row.lineNumber();
-                hashKey(values, table.primaryKey())
-                        .ifPresent(hash -> forwardReferenceLines.add(
-                                Range.openClosed(firstChildLinesByHash.getOrDefault(hash, line), line)));
+                for (ForeignKey key : selfReferences) {
+                    hashKey(values, key.listParentColumns(table))
+                            .ifPresent(hash -> forwardReferenceLines.add(
+                                    Range.openClosed(firstChildLinesByHash.getOrDefault(hash, line), line)));
+                }
                 for (ForeignKey key : selfReferences) {
                     hashKey(values, key.columns()).ifPresent(hash -> firstChildLinesByHash.putIfAbsent(hash, line));
                 }

@@ -1,5 +1,8 @@
 package io.lockstep.gateway.session;
 
+import io.lockstep.sql.catalog.Index;
+import java.util.stream.Stream;
+import com.google.common.collect.Iterables;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -27,7 +30,7 @@ import org.pcollections.PMap;
 import org.pcollections.PVector;
 import org.pcollections.TreePVector;
 
-/** The work on constraints that a transaction has yet to do: for the running statement, and for deferred foreign keys. */
+/** The work on constraints that a transaction has yet to do: for the running statement, and for deferred constraints. */
 public final class TransactionConstraints {
     /** A check or a referential action. */
     public interface Step extends Supplier<LoopFuture<Void>> {}
@@ -51,6 +54,7 @@ public final class TransactionConstraints {
     private final Session session;
     private State state = State.INITIAL;
     private long fencedBytes;
+    private long reservedBytes;
 
     /** The unchecked keys whose checks follow the actions of the running statement. */
     private final List<DeferredKey> postponedKeys = new ArrayList<>();
@@ -129,11 +133,36 @@ public final class TransactionConstraints {
     }
 
     public boolean isDeferred(int tableId, ForeignKey key) {
-        return key.isDeferrable()
+        return isDeferred(new DeferredKey(tableId, key.name()), key.deferral());
+    }
+
+    public boolean isDeferred(DeferredKey key, ForeignKey.Deferral deferral) {
+        return deferral != ForeignKey.Deferral.NOT_DEFERRABLE
                 && state.modesByKey.getOrDefault(
-                        new DeferredKey(tableId, key.name()),
-                        Objects.requireNonNullElse(
-                                state.defersAll, key.deferral() == ForeignKey.Deferral.INITIALLY_DEFERRED));
+                        key,
+                        Objects.requireNonNullElse(state.defersAll, deferral == ForeignKey.Deferral.INITIALLY_DEFERRED));
+    }
+
+    /** Identifies a UNIQUE constraint by its id, which stays the same if the transaction renames it. */
+    public static DeferredKey createKey(Index index) {
+        return new DeferredKey(index.id(), "");
+    }
+
+    /** Removes and returns the first deferred check of {@code key}, if any. */
+    public @Nullable Step takeCheck(DeferredKey key) {
+        int index = Iterables.indexOf(state.checks, check -> check.key.equals(key));
+        if (index < 0) {
+            return null;
+        }
+        Step step = state.checks.get(index).step;
+        state = new State(state.defersAll, state.modesByKey, state.uncheckedKeys, state.checks.minus(index));
+        return step;
+    }
+
+    /** Counts what a deferred check holds against the session's memory, until the transaction ends. */
+    public void reserveMemory(long byteCount) {
+        session.connection().memory().reserve(byteCount, "the keys of deferred constraints");
+        reservedBytes += byteCount;
     }
 
     /** Makes writes of children skip {@code key}, until {@code check} covers them all. */
@@ -187,6 +216,10 @@ public final class TransactionConstraints {
     public void reset() {
         state = State.INITIAL;
         fencedBytes = 0;
+        if (reservedBytes > 0) {
+            session.connection().memory().release(reservedBytes);
+            reservedBytes = 0;
+        }
         postponedKeys.clear();
     }
 
@@ -215,6 +248,9 @@ public final class TransactionConstraints {
                     .filter(key -> key.isDeferrable()
                             && namespace.getLocalName(key.name()).equals(name))
                     .forEach(key -> keys.add(new DeferredKey(table.id(), key.name())));
+            table.localIndexes().stream()
+                    .filter(index -> index.isDeferrable() && namespace.getLocalName(index.name()).equals(name))
+                    .forEach(index -> keys.add(createKey(index)));
         }
         if (!exists) {
             throw new SqlException(SqlState.UNDEFINED_OBJECT, "constraint \"" + name + "\" does not exist");

@@ -51,9 +51,13 @@ public final class ShardCall extends ShardStatement implements WriteOutcome {
 
     /** Returns a check of earlier writes, whose failure is that of no earlier statement. */
     public static ShardCall ofDeferredCheck(ShardPlan plan, byte[] parameters, Replanner replanner) {
-        ShardCall call = new ShardCall(plan, parameters, null, false, replanner);
-        call.isDeferredCheck = true;
-        return call;
+        return new ShardCall(plan, parameters, null, false, replanner).markDeferredCheck();
+    }
+
+    /** Makes this write count as an {@link #ofDeferredCheck}. */
+    public ShardCall markDeferredCheck() {
+        isDeferredCheck = true;
+        return this;
     }
 
     /** Removes the rows that follow those of RETURNING from the result, and returns them. See {@link io.lockstep.protocol.shard.ReportedChange}. */

@@ -59,6 +59,10 @@ public final class TransactionCoordinator {
         return state instanceof Block || isFailed() || (state instanceof Committing committing && committing.isBlock());
     }
 
+    public boolean isCommitting() {
+        return state instanceof Committing;
+    }
+
     public boolean isFailed() {
         return state instanceof Failed;
     }

@@ -96,8 +96,9 @@ final class ConstraintEnforcer {
                     List<ReportedChange> changes = changesByTableId.get(tableId);
                     return Futures.forEach(
                                     table.indexes(),
-                                    index -> updateEntries(session, getIndex(index), changes, entryCalls))
-                            .thenCompose(_ -> actions.addChanges(catalog, tableId, table.references(), changes));
+                                    index -> updateEntries(session, index, changes, entryCalls))
+                            .thenCompose(_ -> actions.addChanges(catalog, tableId, table.references(), changes))
+                            .thenCompose(_ -> Futures.forEach(table.uniqueReferences(), key -> actions.addChildren(catalog, new GlobalConstraints.Reference(tableId, key), changes)));
                 })
                 .thenCompose(_ -> actions.run())
                 .thenApply(_ -> entryCalls);
@@ -107,31 +108,14 @@ final class ConstraintEnforcer {
         return indexesById.computeIfAbsent(index.id(), _ -> new GlobalIndex(catalog, index));
     }
 
-    /** Releases entries before it claims any, so rows may exchange their keys. The order of the keys prevents deadlocks. */
-    private static LoopFuture<Void> updateEntries(
-            Session session, GlobalIndex index, List<ReportedChange> changes, List<ShardCall> calls) {
-        return SessionWork.compute(session, () -> computeEntryChanges(index, changes))
-                .thenCompose(entriesByAction -> Futures.forEach(
-                        List.of(EntryAction.RELEASE, EntryAction.CLAIM),
-                        action -> index.enqueueAction(session, action, entriesByAction.get(action))
-                                .thenAccept(added -> added.forEach(entryCall -> calls.add(entryCall.call())))));
-    }
-
-    private static ListMultimap<EntryAction, GlobalIndex.Entry> computeEntryChanges(
-            GlobalIndex index, List<ReportedChange> changes) {
-        Map<GlobalIndex.Entry, Integer> netCounts = new LinkedHashMap<>();
-        for (ReportedChange change : changes) {
-            Stream.ofNullable(index.computeEntry(change.before()))
-                    .forEach(entry -> netCounts.merge(entry, -1, Integer::sum));
-            Stream.ofNullable(index.computeEntry(change.after()))
-                    .forEach(entry -> netCounts.merge(entry, 1, Integer::sum));
-        }
-        ListMultimap<EntryAction, GlobalIndex.Entry> entriesByAction = ArrayListMultimap.create();
-        netCounts.entrySet().stream()
-                .filter(count -> count.getValue() != 0)
-                .sorted(Comparator.comparing(count -> count.getKey().lockKey()))
-                .forEach(count -> entriesByAction.put(
-                        count.getValue() < 0 ? EntryAction.RELEASE : EntryAction.CLAIM, count.getKey()));
-        return entriesByAction;
+    private LoopFuture<Void> updateEntries(
+            Session session, Index index, List<ReportedChange> changes, List<ShardCall> calls) {
+        GlobalIndex entries = getIndex(index);
+        return DeferredEntries.isDeferred(session, index)
+                ? SessionWork.compute(session, () -> entries.computeNetCounts(changes))
+                        .thenAccept(netCounts -> DeferredEntries.deferChanges(
+                                session, catalog.getTable(index.relationId()), index, netCounts))
+                : entries.enqueueChanges(session, () -> entries.computeNetCounts(changes))
+                        .thenAccept(calls::addAll);
     }
 }

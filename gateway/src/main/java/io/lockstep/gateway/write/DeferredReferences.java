@@ -21,7 +21,7 @@ final class DeferredReferences {
         TransactionConstraints constraints = session.transaction().constraints();
         boolean isDeferred = false;
         for (ForeignKey key : child.foreignKeys()) {
-            if (constraints.isDeferred(child.id(), key)) {
+            if (key.referencesPrimaryKey() && constraints.isDeferred(child.id(), key)) {
                 constraints.skipKey(
                         new StatementOptions.DeferredKey(child.id(), key.name()),
                         () -> checkKey(session, child.id(), key));
@@ -35,7 +35,7 @@ final class DeferredReferences {
     static void postponeKeys(Session session, Table child) {
         TransactionConstraints constraints = session.transaction().constraints();
         for (ForeignKey key : child.foreignKeys()) {
-            if ((constraints.isRunningSteps() || key.parentTableId() == child.id())
+            if (key.referencesPrimaryKey() && (constraints.isRunningSteps() || key.parentTableId() == child.id())
                     && !constraints.isDeferred(child.id(), key)) {
                 constraints.postponeKey(
                         new StatementOptions.DeferredKey(child.id(), key.name()),

@@ -1,5 +1,15 @@
 package io.lockstep.gateway.write;
 
+import io.lockstep.protocol.shard.ReportedChange;
+import io.lockstep.gateway.session.SessionWork;
+import com.google.common.collect.Streams;
+import com.google.common.collect.ArrayListMultimap;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Comparator;
+import java.util.Collection;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
@@ -118,6 +128,56 @@ final class GlobalIndex {
                 table.primaryKey().stream().map(column -> row[column]).toArray());
     }
 
+    /** Queues the removals and then the additions of {@code netCounts}, so rows may exchange their keys. The order of the keys prevents deadlocks. */
+    LoopFuture<List<ShardCall>> enqueueChanges(Session session, Supplier<Map<Entry, Integer>> netCounts) {
+        List<ShardCall> calls = new ArrayList<>();
+        return SessionWork.compute(session, () -> groupByAction(netCounts.get()))
+                .thenCompose(entriesByAction -> Futures.forEach(
+                        List.of(EntryAction.RELEASE, EntryAction.CLAIM),
+                        action -> enqueueAction(session, action, entriesByAction.get(action))
+                                .thenAccept(added -> added.forEach(entryCall -> calls.add(entryCall.call())))))
+                .thenApply(_ -> calls);
+    }
+
+    /** Returns 1 for each entry that {@code changes} add, and -1 for each that they remove. It may run off the loop. */
+    Map<Entry, Integer> computeNetCounts(List<ReportedChange> changes) {
+        Map<Entry, Integer> netCounts = new LinkedHashMap<>();
+        for (ReportedChange change : changes) {
+            Stream.ofNullable(computeEntry(change.before())).forEach(entry -> netCounts.merge(entry, -1, Integer::sum));
+            Stream.ofNullable(computeEntry(change.after())).forEach(entry -> netCounts.merge(entry, 1, Integer::sum));
+        }
+        return netCounts;
+    }
+
+    private static ListMultimap<EntryAction, Entry> groupByAction(Map<Entry, Integer> netCounts) {
+        ListMultimap<EntryAction, Entry> entriesByAction = ArrayListMultimap.create();
+        netCounts.entrySet().stream()
+                .filter(count -> count.getValue() != 0)
+                .sorted(Comparator.comparing(count -> count.getKey().lockKey()))
+                .forEach(count -> entriesByAction.put(
+                        count.getValue() < 0 ? EntryAction.RELEASE : EntryAction.CLAIM, count.getKey()));
+        return entriesByAction;
+    }
+
+    /** Locks {@code entries}, and returns the packed primary key of the row of each one that exists. */
+    LoopFuture<Map<Entry, byte[]>> findOwners(Session session, Collection<Entry> entries) {
+        List<Entry> ordered =
+                entries.stream().sorted(Comparator.comparing(Entry::lockKey)).toList();
+        return enqueueAction(session, EntryAction.FIND, ordered)
+                .thenCompose(searches -> session.coordinator().rows().flush().thenApply(_ -> {
+                    Map<Entry, byte[]> owners = new HashMap<>();
+                    searches.forEach(search -> Streams.forEachPair(
+                            search.entries().stream(),
+                            search.call().getResult().decodeRows().stream(),
+                            (entry, result) -> {
+                                if (result[0] instanceof byte[] owner) {
+                                    owners.put(entry, owner);
+                                }
+                            }));
+                    return owners;
+                }));
+    }
+
     Statement getStatement(EntryAction action) {
         return statements.computeIfAbsent(action, Statement::new);
     }
@@ -147,7 +207,8 @@ final class GlobalIndex {
             partEntries.forEach(entry -> rows.writeLengthPrefixed(entry.packedRow.bytes()));
             ShardCall call =
                     ShardCall.ofWrite(statement.shardPlan, NO_PARAMETERS, rows.toByteArray(), false, statement);
-            session.transaction().enqueue(partKey, call);
+            session.transaction()
+                    .enqueue(partKey, session.coordinator().isCommitting() ? call.markDeferredCheck() : call);
             calls.add(new EntryCall(call, partEntries));
         });
     }

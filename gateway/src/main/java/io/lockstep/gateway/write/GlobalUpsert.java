@@ -220,23 +220,10 @@ final class GlobalUpsert {
         private LoopFuture<Map<ProposedRow, byte[]>> findOwners(List<ProposedRow> rows) {
             Map<ProposedRow, byte[]> owners = new HashMap<>();
             return Futures.forEach(ContiguousSet.closedOpen(0, arbiters.size()), arbiterIndex -> {
-                        Map<GlobalIndex.Entry, ProposedRow> rowsByEntry =
-                                new TreeMap<>(Comparator.comparing(GlobalIndex.Entry::lockKey));
-                        rows.forEach(row -> Stream.ofNullable(row.entries.get(arbiterIndex))
-                                .forEach(entry -> rowsByEntry.put(entry, row)));
-                        return arbiters.get(arbiterIndex)
-                                .enqueueAction(session, EntryAction.FIND, List.copyOf(rowsByEntry.keySet()))
-                                .thenCompose(searches -> session.coordinator()
-                                        .rows()
-                                        .flush()
-                                        .thenRun(() -> searches.forEach(search -> Streams.forEachPair(
-                                                search.entries().stream(),
-                                                search.call().getResult().decodeRows().stream(),
-                                                (entry, result) -> {
-                                                    if (result[0] instanceof byte[] owner) {
-                                                        owners.put(rowsByEntry.get(entry), owner);
-                                                    }
-                                                }))));
+Map<GlobalIndex.Entry, ProposedRow> rowsByEntry = new HashMap<>();
+rows.forEach(row -> Stream.ofNullable(row.entries.get(arbiterIndex)).forEach(entry -> rowsByEntry.put(entry, row)));
+return arbiters.get(arbiterIndex).findOwners(session, rowsByEntry.keySet())
+    .thenAccept(found -> found.forEach((entry, owner) -> owners.put(rowsByEntry.get(entry), owner)));
                     })
                     .thenApply(_ -> owners);
         }

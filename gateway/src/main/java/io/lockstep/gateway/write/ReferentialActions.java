@@ -1,5 +1,7 @@
 package io.lockstep.gateway.write;
 
+import io.lockstep.sql.SqlException;
+import io.lockstep.gateway.async.Futures;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableListMultimap;
@@ -40,12 +42,17 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Fences the parent keys that one statement has removed, and then changes or checks their children with ordinary statements. */
+/**
+ * Fences the parent keys that one statement has removed, and then changes or checks their children with ordinary statements. It also checks the
+ * statement's children of unique columns.
+ */
 final class ReferentialActions {
     /** Beyond this, a transaction fences whole tables, because every shard keeps and logs each key. */
     private static final long MAX_FENCED_BYTES = 128 << 10;
 
     private static final int FENCED_KEY_OVERHEAD_BYTES = 32;
+
+    private static final int DEFERRED_KEY_OVERHEAD_BYTES = 100;
 
     /** Each request of a scan carries the keys of its statement. */
     private static final int MAX_STATEMENT_KEY_BYTES = 128 << 10;
@@ -67,16 +74,45 @@ final class ReferentialActions {
     /** Fences the keys that {@code changes} remove from the table {@code parentId}, and plans the steps of its {@code references}. */
     LoopFuture<Void> addChanges(
             Catalog catalog, int parentId, List<Reference> references, List<ReportedChange> changes) {
-        if (references.isEmpty()) {
-            return LoopFuture.DONE;
-        }
         Table parent = catalog.getTable(parentId);
-        return SessionWork.compute(session, () -> listRemovedKeys(parent, changes))
+        return Futures.forEach(
+                Multimaps.asMap(Multimaps.index(references, reference -> reference.key().listParentColumns(parent))).values(),
+                group -> addRemovedKeys(catalog, parent, group, changes));
+    }
+
+    /** Plans the check of the keys that {@code changes} give to the children of {@code reference}, which is to unique columns. */
+    LoopFuture<Void> addChildren(Catalog catalog, Reference reference, List<ReportedChange> changes) {
+        return SessionWork.compute(session, () -> UniqueParents.listNewKeys(catalog, reference, changes))
+                .thenAccept(keys -> {
+                    if (keys.isEmpty()) {
+                        return;
+                    }
+                    if (constraints.isDeferred(reference.childTableId(), reference.key())) {
+                        constraints.reserveMemory(keys.stream()
+                                .mapToLong(key -> DEFERRED_KEY_OVERHEAD_BYTES + KeyCodec.encode(key.toArray()).length)
+                                .sum());
+                        deferCheck(reference, () -> checkParents(reference, keys, /* mayLackChildren= */ true));
+                    } else {
+                        boolean isNested = constraints.isRunningSteps();
+                        checks.add(() -> checkParents(reference, keys, isNested || !actions.isEmpty()));
+                    }
+                });
+    }
+
+    /** All {@code references} are to the same columns. */
+    private LoopFuture<Void> addRemovedKeys(
+            Catalog catalog, Table parent, List<Reference> references, List<ReportedChange> changes) {
+        ForeignKey first = references.getFirst().key();
+        return SessionWork.compute(session, () -> listRemovedKeys(first.listParentColumns(parent), changes))
                 .thenCompose(keys -> {
                     if (keys.isEmpty()) {
                         return LoopFuture.DONE;
                     }
                     references.forEach(reference -> addSteps(catalog, reference, keys));
+                    if (!first.referencesPrimaryKey()) {
+                        // The search for children must follow the locks on the released entries.
+                        return session.coordinator().rows().flush();
+                    }
                     boolean hasRemoteChildren = references.stream()
                             .anyMatch(
                                     reference -> !reference.key().isLocal(catalog.getTable(reference.childTableId())));
@@ -88,28 +124,28 @@ final class ReferentialActions {
         return constraints.runSteps(actions, checks);
     }
 
-    private static List<RemovedKey> listRemovedKeys(Table parent, List<ReportedChange> changes) {
-        int[] columns = Ints.toArray(parent.primaryKey());
+    private static List<RemovedKey> listRemovedKeys(List<Integer> keyColumns, List<ReportedChange> changes) {
+        int[] columns = Ints.toArray(keyColumns);
         List<RemovedKey> keys = new ArrayList<>();
         for (ReportedChange change : changes) {
             Object[] before = change.before();
             Object[] after = change.after();
-            if (before != null) {
+            if (before != null && keyColumns.stream().allMatch(column -> before[column] != null)) {
                 byte[] encoded = KeyCodec.encodeColumns(before, columns);
                 WorkMeter.chargeWork(100L * encoded.length);
                 if (after == null || !Arrays.equals(encoded, KeyCodec.encodeColumns(after, columns))) {
                     keys.add(new RemovedKey(
                             new ByteKey(encoded),
-                            selectKey(parent, before),
-                            after == null ? null : selectKey(parent, after)));
+                            selectKey(keyColumns, before),
+                            after == null ? null : selectKey(keyColumns, after)));
                 }
             }
         }
         return keys;
     }
 
-    private static List<Object> selectKey(Table parent, Object[] row) {
-        return parent.primaryKey().stream().map(column -> row[column]).toList();
+    private static List<Object> selectKey(List<Integer> keyColumns, Object[] row) {
+        return keyColumns.stream().map(column -> row[column]).toList();
     }
 
     /** The results put the end of each shard's log in the session's token, so later queries see every child that can commit. */
@@ -138,11 +174,13 @@ final class ReferentialActions {
     }
 
     /** Divides {@code keys} into lists that one statement can have. */
-    private static List<List<List<Object>>> createBatches(List<RemovedKey> keys) {
-        int maxKeyBytes =
-                keys.stream().mapToInt(key -> key.encoded.bytes().length).max().orElseThrow();
+    private static List<List<List<Object>>> createBatches(ReferentialStatements statements, List<List<Object>> keys) {
+        if (!statements.acceptsSeveralKeys()) {
+            return Lists.partition(keys, 1);
+        }
+        int maxKeyBytes = keys.stream().mapToInt(key -> KeyCodec.encode(key.toArray()).length).max().orElseThrow();
         ImmutableListMultimap<ByteKey, List<Object>> keysByPrefix = Multimaps.index(
-                Lists.transform(keys, RemovedKey::oldKey),
+                keys,
                 key -> new ByteKey(
                         KeyCodec.encode(key.subList(0, key.size() - 1).toArray())));
         return keysByPrefix.keySet().stream()
@@ -162,21 +200,23 @@ final class ReferentialActions {
             addKeyUpdates(parent, reference, keys);
             return;
         }
-        List<List<List<Object>>> batches = statements.acceptsSeveralKeys()
-                ? createBatches(keys)
-                : keys.stream().map(removed -> List.of(removed.oldKey)).toList();
-        for (List<List<Object>> batch : batches) {
+        for (List<List<Object>> batch : createBatches(statements, Lists.transform(keys, RemovedKey::oldKey))) {
             if (action.changesChildren()) {
                 actions.add(() -> changeChildren(reference, isDeletion, batch, null));
             }
             Step check = () -> checkChildren(reference, isDeletion, batch);
             if (action == ForeignKey.Action.NO_ACTION && constraints.isDeferred(reference.childTableId(), key)) {
-                constraints.deferCheck(new StatementOptions.DeferredKey(reference.childTableId(), key.name()), check);
+                deferCheck(reference, check);
             } else if (action != ForeignKey.Action.CASCADE && action != ForeignKey.Action.SET_NULL) {
                 // A default may be the removed key itself.
                 checks.add(check);
             }
         }
+    }
+
+    private void deferCheck(Reference reference, Step check) {
+        constraints.deferCheck(
+                new StatementOptions.DeferredKey(reference.childTableId(), reference.key().name()), check);
     }
 
     /** The children of a row must not get a key whose own children move later. */
@@ -188,9 +228,9 @@ final class ReferentialActions {
             if (laterKeys.contains(new ByteKey(KeyCodec.encode(newKey)))) {
                 throw ConstraintErrors.createUniqueViolation(
                         parent,
-                        parent.primaryKeyName(),
-                        parent.primaryKey(),
-                        expandKey(parent, newKey),
+                        reference.key().getParentIndexName(parent),
+                        reference.key().listParentColumns(parent),
+                        expandKey(parent, reference.key().listParentColumns(parent), newKey),
                         session.settings().timeZone());
             }
 
@@ -212,6 +252,47 @@ final class ReferentialActions {
         });
     }
 
+    /** With {@code mayLackChildren}, later writes may have changed or deleted the rows that had {@code keys}. */
+    private LoopFuture<Void> checkParents(Reference reference, List<List<Object>> keys, boolean mayLackChildren) {
+        return InternalStatements.runWithCurrentCatalog(session, catalog -> {
+            if (!exists(catalog, reference)) {
+                return LoopFuture.DONE;
+            }
+            return UniqueParents.findMissingKeys(session, catalog, reference, keys).thenCompose(missingKeys -> {
+                if (missingKeys.isEmpty()) {
+                    return LoopFuture.DONE;
+                }
+                if (!mayLackChildren) {
+                    throw createMissingParentError(catalog, reference, missingKeys.getFirst().toArray());
+                }
+                ReferentialStatements statements = createStatements(catalog, reference, /* isDeletion= */ true);
+                return Futures.forEach(
+                        createBatches(statements, missingKeys),
+                        batch -> runQuery(catalog, statements.planViolation(batch, /* acceptsNewParent= */ false))
+                                .thenAccept(rows -> {
+                                    if (!rows.isEmpty()) {
+                                        throw createMissingParentError(catalog, reference, rows.getFirst());
+                                    }
+                                }));
+            });
+        });
+    }
+
+    private SqlException createMissingParentError(Catalog catalog, Reference reference, Object[] key) {
+        Table child = catalog.getTable(reference.childTableId());
+        return ConstraintErrors.createMissingParent(
+                child,
+                reference.key(),
+                catalog.getTable(reference.key().parentTableId()),
+                expandKey(child, reference.key().columns(), key),
+                session.settings().timeZone());
+    }
+
+    private LoopFuture<List<Object[]>> runQuery(Catalog catalog, Plan plan) {
+        return InternalStatements.checkTableLocks(session, catalog, lock -> lock.blocksRead(catalog, plan))
+                .thenCompose(_ -> new PreparedQuery(catalog, plan).collectRows(session, new Object[0]));
+    }
+
     /** The transaction may have dropped the constraint before a deferred check. If another one has, this one cannot commit. */
     private LoopFuture<Void> checkChildren(Reference reference, boolean isDeletion, List<List<Object>> keys) {
         return InternalStatements.runWithCurrentCatalog(session, catalog -> {
@@ -221,11 +302,7 @@ final class ReferentialActions {
             Table child = catalog.getTable(reference.childTableId());
             Table parent = catalog.getTable(reference.key().parentTableId());
             ReferentialStatements statements = createStatements(catalog, reference, isDeletion);
-            Function<Boolean, LoopFuture<List<Object[]>>> search = acceptsNewParent -> {
-                Plan plan = statements.planViolation(keys, acceptsNewParent);
-                return InternalStatements.checkTableLocks(session, catalog, lock -> lock.blocksRead(catalog, plan))
-                        .thenCompose(_ -> new PreparedQuery(catalog, plan).collectRows(session, new Object[0]));
-            };
+            Function<Boolean, LoopFuture<List<Object[]>>> search = acceptsNewParent -> runQuery(catalog, statements.planViolation(keys, acceptsNewParent));
             // Usually there is no child, and reading the parents takes a call for each of their shard key values.
             return search.apply(false)
                     .thenCompose(rows ->
@@ -238,14 +315,14 @@ final class ReferentialActions {
                                     child,
                                     reference.key(),
                                     parent,
-                                    expandKey(parent, rows.getFirst()),
+                                    expandKey(parent, reference.key().listParentColumns(parent), rows.getFirst()),
                                     session.settings().timeZone());
                         }
                     });
         });
     }
 
-    private static ReferentialStatements createStatements(Catalog catalog, Reference reference, boolean isDeletion) {
+    static ReferentialStatements createStatements(Catalog catalog, Reference reference, boolean isDeletion) {
         if (!exists(catalog, reference)) {
             throw PreparedWrite.createSchemaChangeError();
         }
@@ -258,11 +335,11 @@ final class ReferentialActions {
         return child != null && child.foreignKeys().contains(reference.key());
     }
 
-    /** Returns a row of {@code parent} whose primary key is the start of {@code values}. */
-    private static Object[] expandKey(Table parent, Object[] values) {
-        Object[] row = new Object[parent.columns().size()];
-        for (int position = 0; position < parent.primaryKey().size(); position++) {
-            row[parent.primaryKey().get(position)] = values[position];
+    /** Returns a row of {@code table} whose {@code columns} are the start of {@code values}. */
+    static Object[] expandKey(Table table, List<Integer> columns, Object[] values) {
+        Object[] row = new Object[table.columns().size()];
+        for (int position = 0; position < columns.size(); position++) {
+            row[columns.get(position)] = values[position];
         }
         return row;
     }

@@ -104,7 +104,7 @@ final class CompiledTable {
         for (CompiledTable child : tables.values()) {
             for (ForeignKey key : child.definition.foreignKeys()) {
                 CompiledTable parent = tables.get(key.parentTableId());
-                if (parent != null && child.definition.hasPrimaryKey()) {
+                if (parent != null && key.referencesPrimaryKey() && child.definition.hasPrimaryKey()) {
                     Reference reference = new Reference(key, child, Ints.toArray(key.columns()), parent);
                     child.outgoingReferences.add(reference);
                     parent.incomingReferences.add(reference);

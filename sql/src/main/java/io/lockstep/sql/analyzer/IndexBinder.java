@@ -1,5 +1,6 @@
 package io.lockstep.sql.analyzer;
 
+import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CatalogChange;
@@ -66,7 +67,8 @@ final class IndexBinder {
                 syntax.isUnique(),
                 false,
                 expressions,
-                predicate);
+                predicate,
+                ForeignKey.Deferral.NOT_DEFERRABLE);
         if (!(relation instanceof Table table)) {
             if (index.isComputed()) {
                 throw SqlException.unsupported("an expression or WHERE in an index on a materialized view")

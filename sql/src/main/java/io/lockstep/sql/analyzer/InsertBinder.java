@@ -236,6 +236,13 @@ final class InsertBinder {
             throw new SqlException(
                     SqlState.SYNTAX_ERROR, "ON CONFLICT DO UPDATE requires inference specification or constraint name");
         }
+        if (table.localIndexes().stream()
+                .anyMatch(index ->
+                        index.isDeferrable() && (arbiterId == index.id() || arbiterId == OnConflict.ANY_CONSTRAINT))) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "ON CONFLICT does not support deferrable unique constraints as arbiters");
+        }
         List<Scope.Field> fields = new ArrayList<>(target.createScope().fields());
         fields.addAll(target.createFields("excluded", table.columns().size()));
         TermBinder terms = new TermBinder(analysis, scope.withFields(fields), "ON CONFLICT");

@@ -41,7 +41,7 @@ public final class ReferentialStatements {
         this.isDeletion = isDeletion;
         analysis = new Analysis(catalog, Map.of(), EvaluationContext.EMPTY, List.of());
         parent = catalog.getTable(key.parentTableId());
-        keyTypes = new Plan.TableScan(parent, parent.primaryKey())
+        keyTypes = new Plan.TableScan(parent, key.listParentColumns(parent))
                 .types().stream().map(SqlType::withoutTypmod).toList();
     }
 
@@ -76,9 +76,22 @@ public final class ReferentialStatements {
                 TableConstraints.trimColumns(new Plan.TableScan(child, key.columns()), key, child, parent));
         Plan violations = acceptsNewParent
                 ? TableConstraints.findOrphans(
-                        childKeys, selectMatches.apply(new Plan.TableScan(parent, parent.primaryKey())))
+                        childKeys, selectMatches.apply(new Plan.TableScan(parent, key.listParentColumns(parent))))
                 : childKeys;
         return Optimizer.optimizeQuery(new Plan.Limit(violations, new Expression.Literal(1L, SqlType.BIGINT), null));
+    }
+
+    /** Plans a query for the parent whose referenced columns equal the parameters. */
+    public Plan planParentLookup() {
+        Plan rows = new Plan.TableScan(parent, key.listParentColumns(parent));
+        List<Expression> conjuncts = new ArrayList<>();
+        for (Expression column : Plans.getColumnReferences(rows)) {
+            conjuncts.add(new Expression.Comparison(
+                    ComparisonOperator.EQUAL,
+                    column,
+                    new Expression.Parameter(conjuncts.size(), keyTypes.get(conjuncts.size()))));
+        }
+        return Optimizer.optimizeQuery(Plans.addFilter(rows, conjuncts));
     }
 
     private Expression createNewValue(int ordinal, @Nullable List<Object> newKey) {

@@ -47,6 +47,9 @@ final class TableBinder {
     /** A constraint may name a column or rely on a primary key that is declared after it. */
     private final List<Runnable> deferredConstraints = new ArrayList<>();
 
+    /** These come last, because they may reference a unique constraint of the same statement. */
+    private final List<TableAction.AddForeignKey> foreignKeys = new ArrayList<>();
+
     TableBinder(Analysis analysis, Table table) {
         this.analysis = analysis;
         draft = new TableDraft(table);
@@ -56,6 +59,7 @@ final class TableBinder {
     Command.Ddl bind(List<TableAction> actions) {
         orderActions(actions).forEach(this::applyAction);
         deferredConstraints.forEach(Runnable::run);
+        foreignKeys.forEach(constraints::addForeignKey);
         draft.addHiddenKeyIfNew();
         return draft.toCommand(cascadedDrops.stream().distinct().toList(), notices);
     }
@@ -100,7 +104,7 @@ final class TableBinder {
             case TableAction.AddPrimaryKey add -> deferredConstraints.addFirst(() -> constraints.addPrimaryKey(add));
             case TableAction.AddUnique add -> deferredConstraints.add(() -> constraints.addUnique(add));
             case TableAction.AddCheck add -> deferredConstraints.add(() -> constraints.addCheck(add));
-            case TableAction.AddForeignKey add -> deferredConstraints.add(() -> constraints.addForeignKey(add));
+            case TableAction.AddForeignKey add -> foreignKeys.add(add);
             case TableAction.DropConstraint drop -> {
                 if (!constraints.dropConstraint(drop.name())) {
                     skipOrThrow(

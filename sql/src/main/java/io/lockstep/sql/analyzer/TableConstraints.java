@@ -76,14 +76,17 @@ final class TableConstraints {
     void addUnique(TableAction.AddUnique add) {
         List<Integer> columns = RelationResolver.getColumns(draft.toTable(), add.columns());
         KeyTypes.requireCanonical(new Plan.TableScan(draft.toTable(), columns).types(), "a unique constraint");
-        if (add.name() != null || !columns.equals(draft.primaryKey)) {
+        if (add.name() != null || add.deferral() != ForeignKey.Deferral.NOT_DEFERRABLE || !columns.equals(draft.primaryKey)) {
             addLocalIndex(new Index(
                     CatalogObject.UNASSIGNED_ID,
                     chooseName(add.name(), columns, "key"),
                     draft.toTable().id(),
                     columns.stream().map(SortKey::ascending).toList(),
                     true,
-                    true));
+                    true,
+                    List.of(),
+                    null,
+                    add.deferral()));
         }
     }
 
@@ -135,19 +138,27 @@ final class TableConstraints {
         List<Integer> parentColumns = add.parentColumns().isEmpty()
                 ? parent.primaryKey()
                 : RelationResolver.getColumns(parent, add.parentColumns());
-        if (!parent.hasDeclaredKey()
-                || childColumns.size() != parentColumns.size()
-                || !ImmutableSet.copyOf(parentColumns).equals(ImmutableSet.copyOf(parent.primaryKey()))) {
+        boolean isPrimaryKey = ImmutableSet.copyOf(parentColumns).equals(ImmutableSet.copyOf(parent.primaryKey()));
+        if (!parent.hasDeclaredKey()) {
             throw new SqlException(
-                    SqlState.INVALID_FOREIGN_KEY,
-                    "the columns of a foreign key must match the primary key of the referenced table \"" + parent.name()
+                    SqlState.INVALID_FOREIGN_KEY, "the referenced table \"" + parent.name() + "\" has no primary key");
+        }
+        if (childColumns.size() != parentColumns.size()
+                || (!isPrimaryKey && parent.findReferableIndex(parentColumns) == null)) {
+            boolean isDeferrable = parent.localIndexes().stream()
+                    .anyMatch(index -> index.isDeferrable()
+                            && ImmutableSet.copyOf(index.getColumns()).equals(ImmutableSet.copyOf(parentColumns)));
+            throw new SqlException(
+                    isDeferrable ? SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE : SqlState.INVALID_FOREIGN_KEY,
+                    "the columns of a foreign key must match the primary key, or a unique constraint that is not deferrable, of the referenced table \"" + parent.name()
                             + "\"");
         }
         String name = chooseName(add.name(), childColumns, "fkey");
-        List<Integer> columns = parent.primaryKey().stream()
+        List<Integer> keyColumns = isPrimaryKey ? parent.primaryKey() : parentColumns;
+        List<Integer> columns = keyColumns.stream()
                 .map(column -> childColumns.get(parentColumns.indexOf(column)))
                 .toList();
-        Plan parentKeys = new Plan.TableScan(parent, parent.primaryKey());
+        Plan parentKeys = new Plan.TableScan(parent, keyColumns);
         for (int i = 0; i < columns.size(); i++) {
             SqlType childType = child.columns().get(columns.get(i)).type().withoutTypmod();
             SqlType parentType = parentKeys.types().get(i).withoutTypmod();
@@ -158,7 +169,7 @@ final class TableConstraints {
                                 .formatted(name, childType, parentType));
             }
         }
-        ForeignKey key = new ForeignKey(name, columns, parent.id(), add.onDelete(), add.onUpdate(), add.deferral());
+        ForeignKey key = new ForeignKey(name, columns, parent.id(), add.onDelete(), add.onUpdate(), add.deferral(), isPrimaryKey ? List.of() : keyColumns);
         draft.foreignKeys.add(key);
         draft.addRowCheck(
                 rows -> findOrphans(trimColumns(selectNonNull(rows, columns), key, child, parent), parentKeys),

@@ -116,6 +116,13 @@ final class CatalogValidator {
         table.listGlobalIndexes().forEach(this::checkIndex);
         for (ForeignKey key : table.foreignKeys()) {
             checkColumnsExist(key.parentTableId(), List.of(), "constraint " + key.name() + " on table " + table.name());
+            Table parent = catalog.getTable(key.parentTableId());
+            if (!key.referencesPrimaryKey() && parent.findReferableIndex(key.uniqueColumns()) == null) {
+                throw createDependencyError(
+                                "a unique key of table " + parent.name(),
+                                "constraint " + key.name() + " on table " + table.name())
+                        .withHint("Drop that foreign key first.");
+            }
             Table before = previous.findTable(table.id());
             if (before != null
                     && before.foreignKeys().contains(key)

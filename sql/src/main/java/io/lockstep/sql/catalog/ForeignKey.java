@@ -1,14 +1,16 @@
 package io.lockstep.sql.catalog;
 
+import static java.util.Objects.requireNonNull;
 import io.lockstep.sql.type.TypeKind;
 import java.util.List;
 import java.util.Objects;
 
 /**
- * A REFERENCES constraint to the parent's primary key. A row with a null in {@code columns} is not checked.
+ * A REFERENCES constraint. A row with a null in {@code columns} is not checked.
  *
- * @param columns the child's column ordinals, in the order of the parent's primary key
+ * @param columns the child's column ordinals, in the order of {@link #listParentColumns}
  * @param restrictsUpdate whether {@code onUpdate} is RESTRICT, which is all that earlier releases stored of it
+ * @param uniqueColumns the parent's column ordinals if they are the keys of a unique index, or empty for its primary key
  */
 public record ForeignKey(
         String name,
@@ -17,7 +19,8 @@ public record ForeignKey(
         Action onDelete,
         boolean restrictsUpdate,
         Action onUpdate,
-        Deferral deferral) {
+        Deferral deferral,
+        List<Integer> uniqueColumns) {
     /** What deleting a parent row, or changing its key, does to its children. */
     public enum Action {
         NO_ACTION,
@@ -47,6 +50,7 @@ public record ForeignKey(
         // Absent from the keys that earlier releases stored.
         onUpdate = Objects.requireNonNullElse(onUpdate, restrictsUpdate ? Action.RESTRICT : Action.NO_ACTION);
         deferral = Objects.requireNonNullElse(deferral, Deferral.NOT_DEFERRABLE);
+        uniqueColumns = Objects.requireNonNullElse(uniqueColumns, List.of());
     }
 
     public ForeignKey(
@@ -55,12 +59,32 @@ public record ForeignKey(
             int parentTableId,
             Action onDelete,
             Action onUpdate,
-            Deferral deferral) {
-        this(name, columns, parentTableId, onDelete, onUpdate == Action.RESTRICT, onUpdate, deferral);
+            Deferral deferral,
+            List<Integer> uniqueColumns) {
+        this(name, columns, parentTableId, onDelete, onUpdate == Action.RESTRICT, onUpdate, deferral, uniqueColumns);
     }
 
     ForeignKey withParentTableId(int newParentTableId) {
-        return new ForeignKey(name, columns, newParentTableId, onDelete, onUpdate, deferral);
+        return new ForeignKey(name, columns, newParentTableId, onDelete, onUpdate, deferral, uniqueColumns);
+    }
+
+    /** Returns whether the shards check the children. Otherwise the gateway does. */
+    public boolean referencesPrimaryKey() {
+        return uniqueColumns.isEmpty();
+    }
+
+    public List<Integer> listParentColumns(Table parent) {
+        return referencesPrimaryKey() ? parent.primaryKey() : uniqueColumns;
+    }
+
+    /** Returns the name of the primary key or unique index that this key references. */
+    public String getParentIndexName(Table parent) {
+        return referencesPrimaryKey() ? parent.primaryKeyName() : getUniqueIndex(parent).name();
+    }
+
+    /** Requires a key that does not reference the primary key. */
+    public Index getUniqueIndex(Table parent) {
+        return requireNonNull(parent.findReferableIndex(uniqueColumns));
     }
 
     public Action getAction(boolean isDeletion) {
@@ -87,9 +111,9 @@ public record ForeignKey(
                 };
     }
 
-    /** Returns whether a row of {@code child} always has the same shard key value as its parent row. */
+    /** Returns whether a row of {@code child} always has the same shard key value as its parent row, and shares its lock. */
     public boolean isLocal(Table child) {
-        return child.hasPrimaryKey() && columns.getFirst() == child.getShardKeyColumn();
+        return referencesPrimaryKey() && child.hasPrimaryKey() && columns.getFirst() == child.getShardKeyColumn();
     }
 
     /**
@@ -97,7 +121,7 @@ public record ForeignKey(
      * spaces that the child may have. In the shard key of a local child, they would make it another shard key value.
      */
     public boolean ignoresTrailingSpaces(int position, Table child, Table parent) {
-        return parent.columns().get(parent.primaryKey().get(position)).type().is(TypeKind.BPCHAR)
+        return parent.columns().get(listParentColumns(parent).get(position)).type().is(TypeKind.BPCHAR)
                 && !child.columns().get(columns.get(position)).type().is(TypeKind.BPCHAR)
                 && !(position == 0 && isLocal(child));
     }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param isConstraint whether it was declared as a UNIQUE constraint rather than by CREATE INDEX
  * @param keys one whose column is {@code ~i} has the value of {@code expressions[i]}
  * @param predicate selects the rows of a partial index, or is null
+ * @param deferral that of a UNIQUE constraint
  */
 public record Index(
         int id,
@@ -27,15 +28,17 @@ public record Index(
         boolean isUnique,
         boolean isConstraint,
         List<Expression> expressions,
-        @Nullable Expression predicate)
+        @Nullable Expression predicate,
+        ForeignKey.Deferral deferral)
         implements CatalogObject {
     public Index {
         // Absent from the indexes that earlier releases stored.
         expressions = Objects.requireNonNullElse(expressions, List.of());
+        deferral = Objects.requireNonNullElse(deferral, ForeignKey.Deferral.NOT_DEFERRABLE);
     }
 
     public Index(int id, String name, int relationId, List<SortKey> keys, boolean isUnique, boolean isConstraint) {
-        this(id, name, relationId, keys, isUnique, isConstraint, List.of(), null);
+        this(id, name, relationId, keys, isUnique, isConstraint, List.of(), null, ForeignKey.Deferral.NOT_DEFERRABLE);
     }
 
     /** Returns the columns that are keys, in their order, and then those that the expressions and the predicate read. */
@@ -65,6 +68,10 @@ public record Index(
         return !expressions.isEmpty() || predicate != null;
     }
 
+    public boolean isDeferrable() {
+        return deferral != ForeignKey.Deferral.NOT_DEFERRABLE;
+    }
+
     public List<Expression> listComputations() {
         return Stream.concat(expressions.stream(), Stream.ofNullable(predicate)).toList();
     }
@@ -78,10 +85,10 @@ public record Index(
     }
 
     public Index withName(String newName) {
-        return new Index(id, newName, relationId, keys, isUnique, isConstraint, expressions, predicate);
+        return new Index(id, newName, relationId, keys, isUnique, isConstraint, expressions, predicate, deferral);
     }
 
     Index withIds(int newId, int newRelationId) {
-        return new Index(newId, name, newRelationId, keys, isUnique, isConstraint, expressions, predicate);
+        return new Index(newId, name, newRelationId, keys, isUnique, isConstraint, expressions, predicate, deferral);
     }
 }

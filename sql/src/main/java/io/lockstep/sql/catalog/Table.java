@@ -1,5 +1,6 @@
 package io.lockstep.sql.catalog;
 
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Streams;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SortKey;
@@ -110,7 +111,16 @@ public record Table(
     public boolean isGlobal(Index index) {
         return hasPrimaryKey()
                 && index.isUnique()
-                && (index.isComputed() || !index.getColumns().contains(getShardKeyColumn()));
+                && (index.isComputed() || index.isDeferrable() || !index.getColumns().contains(getShardKeyColumn()));
+    }
+
+    /** Returns the first unique index that a foreign key to {@code keyColumns}, in any order, can rely on. */
+    public @Nullable Index findReferableIndex(List<Integer> keyColumns) {
+        return localIndexes.stream()
+                .filter(index -> index.isUnique() && !index.isComputed() && !index.isDeferrable())
+                .filter(index -> ImmutableMultiset.copyOf(index.getColumns()).equals(ImmutableMultiset.copyOf(keyColumns)))
+                .findFirst()
+                .orElse(null);
     }
 
     public int[] listNotNullColumns() {

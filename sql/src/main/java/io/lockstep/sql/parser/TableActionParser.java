@@ -184,7 +184,7 @@ final class TableActionParser {
             constraint = new TableAction.AddPrimaryKey(name, parseKeyColumns(column));
         } else if (tokens.accept("unique")) {
             tokens.rejectUnsupported("nulls", "not", "distinct");
-            constraint = new TableAction.AddUnique(name, parseKeyColumns(column));
+            constraint = new TableAction.AddUnique(name, parseKeyColumns(column), parseDeferral());
         } else {
             tokens.require(column != null || tokens.accept("foreign", "key"));
             constraint = parseReferences(name, parseKeyColumns(column));

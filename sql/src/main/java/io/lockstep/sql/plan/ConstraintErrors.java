@@ -80,7 +80,7 @@ public final class ConstraintErrors {
         String message = "update or delete on table \"%s\" violates foreign key constraint \"%s\" on table \"%s\""
                 .formatted(parent.name(), name, child.name());
         String detail = "%s is still referenced from table \"%s\"."
-                .formatted(describeKey(parent, parent.primaryKey(), parentRow, timeZone), child.name());
+                .formatted(describeKey(parent, key.listParentColumns(parent), parentRow, timeZone), child.name());
         return createViolation(SqlState.FOREIGN_KEY_VIOLATION, message, detail, child, name);
     }
 

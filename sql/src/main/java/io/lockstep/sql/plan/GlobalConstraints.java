@@ -1,5 +1,6 @@
 package io.lockstep.sql.plan;
 
+import com.google.common.collect.Streams;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -16,8 +17,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * The constraints that a write can affect and that its shard cannot enforce: global unique indexes, and the foreign keys
- * whose actions the gateway runs. For these tables the shard reports the rows that it has changed. See docs/constraints.md.
+ * The constraints that a write can affect and that its shard cannot enforce: global unique indexes, foreign keys to unique columns, and
+ * those whose actions the gateway runs. For these tables the shard reports the rows that it has changed. See docs/constraints.md.
  *
  * @param tablesById the written table, and those to which the shard cascades a deletion, if they have such constraints
  */
@@ -25,11 +26,17 @@ public record GlobalConstraints(Map<Integer, ReportedTable> tablesById) {
     /** A foreign key of the table {@code childTableId}. */
     public record Reference(int childTableId, ForeignKey key) {}
 
-    /** The {@code references} are to this table. */
-    public record ReportedTable(List<Integer> primaryKey, List<Index> indexes, List<Reference> references) {
+    /** The {@code references} are to this table, and the {@code uniqueReferences} are from it. */
+    public record ReportedTable(
+            List<Integer> primaryKey, List<Index> indexes, List<Reference> references, List<ForeignKey> uniqueReferences) {
         /** Returns the ordinals of the columns that a report has, in its order. */
         public List<Integer> listColumns() {
-            return Stream.concat(primaryKey.stream(), indexes.stream().flatMap(index -> index.getColumns().stream()))
+            return Streams.concat(
+                            Stream.of(primaryKey),
+                            indexes.stream().map(Index::getColumns),
+                            references.stream().map(reference -> reference.key.uniqueColumns()),
+                            uniqueReferences.stream().map(ForeignKey::columns))
+                    .flatMap(List::stream)
                     .distinct()
                     .toList();
         }
@@ -64,10 +71,16 @@ public record GlobalConstraints(Map<Integer, ReportedTable> tablesById) {
                             || write.mayChangeColumns(table, index.getColumns()))
                     .toList();
             List<Reference> references = referencesByParentId.get(tableId).stream()
-                    .filter(reference -> removesKeys && !isRunByShard.test(reference))
+                    .filter(reference -> !isRunByShard.test(reference)
+                            && (write instanceof WritePlan.Delete
+                                    || write.mayChangeColumns(table, reference.key.listParentColumns(table))))
                     .toList();
-            if (!indexes.isEmpty() || !references.isEmpty()) {
-                reported.put(tableId, new ReportedTable(table.primaryKey(), indexes, references));
+            List<ForeignKey> uniqueReferences = table.foreignKeys().stream()
+                    .filter(key -> !key.referencesPrimaryKey()
+                            && (isMove || write instanceof WritePlan.Insert || write.mayChangeColumns(table, key.columns())))
+                    .toList();
+            if (!indexes.isEmpty() || !references.isEmpty() || !uniqueReferences.isEmpty()) {
+                reported.put(tableId, new ReportedTable(table.primaryKey(), indexes, references, uniqueReferences));
             }
         }
         return new GlobalConstraints(reported);

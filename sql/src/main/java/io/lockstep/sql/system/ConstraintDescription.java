@@ -93,13 +93,14 @@ record ConstraintDescription(
                         null));
             }
             for (ForeignKey key : table.foreignKeys()) {
+                Table parent = catalog.getTable(key.parentTableId());
                 all.add(new ConstraintDescription(
                         FIRST_OID + all.size(),
                         table,
                         key.name(),
                         Kind.FOREIGN_KEY,
                         key.columns(),
-                        catalog.getTable(key.parentTableId()).getPrimaryKeyIndexId(),
+                        key.referencesPrimaryKey() ? parent.getPrimaryKeyIndexId() : key.getUniqueIndex(parent).id(),
                         null,
                         key));
             }
@@ -113,19 +114,18 @@ record ConstraintDescription(
                         ? new Definitions(namespace).createPrinter(table).print(condition)
                         : printColumns(table, columns))
                 + ")";
+        String deferral = (isDeferrable() ? " DEFERRABLE" : "") + (isInitiallyDeferred() ? " INITIALLY DEFERRED" : "");
         if (foreignKey == null) {
-            return definition;
+            return definition + deferral;
         }
         Table parent = namespace.catalog().getTable(foreignKey.parentTableId());
         return "%s REFERENCES %s(%s)%s"
                 .formatted(
                         definition,
                         namespace.formatName(parent.name()),
-                        printColumns(parent, parent.primaryKey()),
+                        printColumns(parent, foreignKey.listParentColumns(parent)),
                         printAction("UPDATE", foreignKey.onUpdate())
-                                + printAction("DELETE", foreignKey.onDelete())
-                                + (isDeferrable() ? " DEFERRABLE" : "")
-                                + (isInitiallyDeferred() ? " INITIALLY DEFERRED" : ""));
+                                + printAction("DELETE", foreignKey.onDelete()) + deferral);
     }
 
     void describe(Namespace namespace, SystemRows rows) {
@@ -145,7 +145,7 @@ record ConstraintDescription(
                 .set("is_deferrable", isDeferrable() ? "YES" : "NO")
                 .set("initially_deferred", isInitiallyDeferred() ? "YES" : "NO");
         Table usedTable = foreignKey == null ? table : namespace.catalog().getTable(foreignKey.parentTableId());
-        for (int ordinal : foreignKey == null ? columns : usedTable.primaryKey()) {
+        for (int ordinal : foreignKey == null ? columns : foreignKey.listParentColumns(usedTable)) {
             rows.addRow("information_schema.constraint_column_usage")
                     .setName("constraint_schema", "constraint_name", name)
                     .setName("table_schema", "table_name", usedTable.name())
@@ -167,24 +167,34 @@ record ConstraintDescription(
             Table parent = namespace.catalog().getTable(foreignKey.parentTableId());
             rows.addDependency("pg_constraint", oid, "pg_class", indexId);
             row.set("confrelid", parent.id())
-                    .set("confkey", RelationDescriber.toAttributeNumbers(parent.primaryKey()))
+                    .set("confkey", RelationDescriber.toAttributeNumbers(foreignKey.listParentColumns(parent)))
                     .set("confupdtype", getActionCode(foreignKey.onUpdate()))
                     .set("confdeltype", getActionCode(foreignKey.onDelete()))
                     .set("confmatchtype", "s");
             rows.addRow("information_schema.referential_constraints")
                     .setName("constraint_schema", "constraint_name", name)
-                    .setName("unique_constraint_schema", "unique_constraint_name", parent.primaryKeyName())
+                    .setName("unique_constraint_schema", "unique_constraint_name", foreignKey.getParentIndexName(parent))
                     .set("update_rule", foreignKey.onUpdate().getKeywords())
                     .set("delete_rule", foreignKey.onDelete().getKeywords());
         }
     }
 
     private boolean isDeferrable() {
-        return foreignKey != null && foreignKey.isDeferrable();
+        return getDeferral() != ForeignKey.Deferral.NOT_DEFERRABLE;
     }
 
     private boolean isInitiallyDeferred() {
-        return foreignKey != null && foreignKey.deferral() == ForeignKey.Deferral.INITIALLY_DEFERRED;
+        return getDeferral() == ForeignKey.Deferral.INITIALLY_DEFERRED;
+    }
+
+    private ForeignKey.Deferral getDeferral() {
+        return foreignKey != null
+                ? foreignKey.deferral()
+                : table.localIndexes().stream()
+                        .filter(index -> index.id() == indexId)
+                        .map(Index::deferral)
+                        .findFirst()
+                        .orElse(ForeignKey.Deferral.NOT_DEFERRABLE);
     }
 
     private static String printAction(String event, ForeignKey.Action action) {

@@ -213,6 +213,7 @@ final class RelationDescriber {
                 .set("indnatts", keyCount)
                 .set("indnkeyatts", keyCount)
                 .set("indisunique", index.isUnique())
+                .set("indimmediate", !index.isDeferrable())
                 .set(
                         "indisprimary",
                         table != null

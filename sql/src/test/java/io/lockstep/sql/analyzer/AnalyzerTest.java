@@ -70,7 +70,7 @@ final class AnalyzerTest {
             CREATE TABLE n (id int) PARTITION BY HASH (id) | PARTITION
             CREATE TABLE n (id int PRIMARY KEY DEFERRABLE) | DEFERRABLE
             CREATE TABLE n (id int PRIMARY KEY REFERENCES p ON DELETE SET NULL (id)) | column list
-            CREATE TABLE n (id int PRIMARY KEY, email text UNIQUE DEFERRABLE) | DEFERRABLE
+            CREATE TABLE n (id int PRIMARY KEY, email text CHECK (id > 0) DEFERRABLE) | DEFERRABLE
             ALTER TABLE p ALTER name TYPE char(8) | type
             """)
     void namesUnsupportedConstruct(String sql, String construct) {

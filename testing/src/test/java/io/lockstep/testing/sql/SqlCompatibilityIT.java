@@ -50,6 +50,8 @@ final class SqlCompatibilityIT {
         "clause-semantics, simple",
         "schema-changes, extended",
         "late-keys, simple",
+        "unique-keys, simple",
+        "unique-keys, extended",
         "client-statements, simple",
         "enums, simple",
         "enums, extended",

@@ -1,5 +1,6 @@
 package io.lockstep.testing.simulator.feature;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
@@ -19,11 +20,18 @@ final class ConstraintWorkload extends Workload {
     private static final int PLAYER_COUNT = 16;
     private static final int RECENT_KEY_COUNT = 5;
     private static final ImmutableMap<String, String> CLAUSES_BY_CHILD = ImmutableMap.of(
-            "restricted", "REFERENCES parents ON DELETE RESTRICT",
-            "cascaded", "REFERENCES parents ON DELETE CASCADE ON UPDATE CASCADE",
-            "nulled", "REFERENCES parents ON DELETE SET NULL ON UPDATE SET NULL",
-            "defaulted", "DEFAULT 0 REFERENCES parents ON DELETE SET DEFAULT ON UPDATE SET DEFAULT",
-            "deferred", "REFERENCES parents DEFERRABLE INITIALLY DEFERRED");
+            "restricted", "REFERENCES parents (id) ON DELETE RESTRICT",
+            "cascaded", "REFERENCES parents (id) ON DELETE CASCADE ON UPDATE CASCADE",
+            "nulled", "REFERENCES parents (id) ON DELETE SET NULL ON UPDATE SET NULL",
+            "defaulted", "DEFAULT 0 REFERENCES parents (id) ON DELETE SET DEFAULT ON UPDATE SET DEFAULT",
+            "deferred", "REFERENCES parents (id) DEFERRABLE INITIALLY DEFERRED");
+
+    /** The referenced column is the primary key, the key of a global index, or that of a local one. */
+    private static final ImmutableList<String> PARENT_DEFINITIONS = ImmutableList.of(
+            "id bigint PRIMARY KEY",
+            "id bigint PRIMARY KEY",
+            "id bigint UNIQUE, serial_id bigserial PRIMARY KEY",
+            "id bigint UNIQUE, part int DEFAULT 0, PRIMARY KEY (id, part)");
 
     /** Few tables in a seed leave more parents that can be removed. */
     private final List<String> childTables;
@@ -42,9 +50,10 @@ final class ConstraintWorkload extends Workload {
     @Override
     List<String> listSchemaStatements() {
         List<String> statements = new ArrayList<>(List.of(
-                "CREATE TABLE parents (id bigint PRIMARY KEY)",
+                "CREATE TABLE parents (" + simulation.drawElement(PARENT_DEFINITIONS) + ")",
+                "CREATE TABLE seats (id bigint PRIMARY KEY, position bigint UNIQUE DEFERRABLE INITIALLY DEFERRED)",
                 "CREATE TABLE players (id bigint PRIMARY KEY, code bigint UNIQUE, name text, is_active boolean, badge bigint,"
-                        + " parent bigint REFERENCES parents ON DELETE CASCADE ON UPDATE CASCADE)",
+                        + " parent bigint REFERENCES parents (id) ON DELETE CASCADE ON UPDATE CASCADE)",
                 "CREATE UNIQUE INDEX ON players (lower(name)) WHERE is_active"));
         childTables.forEach(table -> statements.add("CREATE TABLE %s (id bigint PRIMARY KEY, parent bigint %s)"
                 .formatted(table, CLAUSES_BY_CHILD.get(table))));
@@ -64,6 +73,7 @@ final class ConstraintWorkload extends Workload {
         context.startClients(2, client -> runTransactions(client, this::drawParentWrite));
         context.startClients(3, client -> runTransactions(client, this::drawChildWrite));
         context.startClients(2, client -> runTransactions(client, this::drawPlayerWrite));
+        context.startClients(1, client -> runTransactions(client, this::drawSeatWrite));
         context.startClients(1, this::checkOneCut);
         if (rebuildsIndex) {
             context.allowTransientErrors();
@@ -160,7 +170,7 @@ final class ConstraintWorkload extends Workload {
         for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
             String sql = simulation.drawBoolean(0.7)
                     ? writes.get()
-                    : simulation.drawElement(List.of(drawParentWrite(), drawChildWrite(), drawPlayerWrite()));
+                    : simulation.drawElement(List.of(drawParentWrite(), drawChildWrite(), drawPlayerWrite(), drawSeatWrite()));
             boolean hasSavepoint = simulation.drawBoolean(0.3);
             Response response = hasSavepoint ? client.tryExecuteSql("SAVEPOINT s", sql) : client.tryExecuteSql(sql);
             countRefusal(response);
@@ -233,6 +243,16 @@ final class ConstraintWorkload extends Workload {
         };
     }
 
+    private String drawSeatWrite() {
+        int id = random.nextInt(PLAYER_COUNT);
+        return switch (random.nextInt(4)) {
+            case 0 -> "DELETE FROM seats WHERE position = " + drawValue();
+            case 1 -> "UPDATE seats SET position = %d WHERE id = %d".formatted(drawValue(), id);
+            case 2 -> "UPDATE seats SET position = (position + 1) %% %d WHERE id < %d".formatted(VALUE_COUNT, id);
+            default -> "INSERT INTO seats VALUES (%d, %d)".formatted(id, drawValue());
+        };
+    }
+
     private String drawPlayer() {
         return "(%d, %d, '%s%d', %s, %s, %s)"
                 .formatted(
@@ -297,7 +317,12 @@ final class ConstraintWorkload extends Workload {
                 "the look-up of code " + code,
                 query.apply("SELECT id FROM players WHERE code = " + code),
                 query.apply("SELECT id FROM players WHERE code + 0 = " + code));
-        for (String sql : List.of("SELECT code FROM players", "SELECT lower(name) FROM players WHERE is_active")) {
+        checks.checkEqual(
+                ConstraintCheck.EXACT_ENTRIES,
+                "the look-up of position " + code,
+                query.apply("SELECT id FROM seats WHERE position = " + code),
+                query.apply("SELECT id FROM seats WHERE position + 0 = " + code));
+        for (String sql : List.of("SELECT position FROM seats", "SELECT code FROM players", "SELECT lower(name) FROM players WHERE is_active")) {
             List<String> values = query.apply(sql);
             checks.checkCondition(
                     ConstraintCheck.NO_DUPLICATE,
