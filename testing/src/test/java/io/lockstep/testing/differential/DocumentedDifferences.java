@@ -124,13 +124,15 @@ final class DocumentedDifferences {
     }
 
     /** Returns whether {@code statement} may have two errors, and SQL leaves open which one it meets first. */
-    boolean allowsEitherError(String firstState, String secondState, RandomStatement statement, List<RowWrite> rows) {
+    boolean allowsEitherError(String lockstepState, String postgresState, RandomStatement statement, List<RowWrite> rows) {
+        // A shard checks a row's foreign keys before the gateway claims its entries in a global index.
         if (hasGlobalConstraints(statement)
-                && Stream.of(firstState, secondState).allMatch(state -> state.matches("2350[35]"))) {
+                && lockstepState.equals(SqlState.FOREIGN_KEY_VIOLATION)
+                && postgresState.equals(SqlState.UNIQUE_VIOLATION)) {
             return true;
         }
         if ((rows.size() < 2 && !hasUnknownRows)
-                || !Stream.of(firstState, secondState).allMatch(state -> state.matches("2[123]..."))) {
+                || !Stream.of(lockstepState, postgresState).allMatch(state -> state.matches("2[123]..."))) {
             return false;
         }
         boolean hasRowOrder = statement.writes().stream()
@@ -141,8 +143,8 @@ final class DocumentedDifferences {
         return !hasRowOrder
                 || hasBulkWrite
                 || hasUnknownRows
-                || !firstState.startsWith("23")
-                || !secondState.startsWith("23");
+                || !lockstepState.startsWith("23")
+                || !postgresState.startsWith("23");
     }
 
     private static boolean hasGlobalConstraints(RandomStatement statement) {
