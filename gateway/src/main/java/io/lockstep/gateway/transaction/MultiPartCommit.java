@@ -21,12 +21,10 @@ import java.util.function.UnaryOperator;
 final class MultiPartCommit implements AtomicCommit.Driver<TransactionPart> {
     private static final int MAX_ATTEMPT_COUNT = 10;
 
-    /** Ends a deadlock among parts that lock concurrently, and outlasts most transactions that they wait for. */
-    private static final int CONCURRENT_LOCK_TIMEOUT_MILLIS = 20;
-
     private final TransactionContext context;
     private final ShardClient shards;
     private final RequestRound round;
+    private final ConcurrentLockTimeout lockTimeout;
     private final List<TransactionPart> parts;
 
     /** For each part, or empty if the parts cannot run again. */
@@ -35,7 +33,8 @@ final class MultiPartCommit implements AtomicCommit.Driver<TransactionPart> {
     private boolean locksInOrder = true;
     private int attemptCount = 1;
 
-    MultiPartCommit(TransactionContext context, ShardClient shards, RequestRound round, List<TransactionPart> parts) {
+    MultiPartCommit(TransactionContext context, ShardClient shards, RequestRound round, ConcurrentLockTimeout lockTimeout, List<TransactionPart> parts) {
+        this.lockTimeout = lockTimeout;
         this.context = context;
         this.shards = shards;
         this.round = round;
@@ -72,7 +71,7 @@ final class MultiPartCommit implements AtomicCommit.Driver<TransactionPart> {
         List<TransactionPart> targets =
                 earlierParts.stream().filter(TransactionPart::needsRequest).toList();
         if (!locksInOrder) {
-            return round.start(targets, false, RequestRound.MAX_CONCURRENT_REQUESTS, MultiPartCommit::limitLockWait);
+            return round.start(targets, false, RequestRound.MAX_CONCURRENT_REQUESTS, lockTimeout::limitLockWait);
         }
         return repeatableCalls.isEmpty()
                 ? round.runStatements(targets, UnaryOperator.identity())
@@ -86,12 +85,12 @@ final class MultiPartCommit implements AtomicCommit.Driver<TransactionPart> {
                 targets,
                 true,
                 RequestRound.MAX_CONCURRENT_REQUESTS,
-                mayWait ? UnaryOperator.identity() : MultiPartCommit::limitLockWait);
+                mayWait ? UnaryOperator.identity() : lockTimeout::limitLockWait);
     }
 
     @Override
     public LoopFuture<Void> awaitAdmission(int homeShardId) {
-        return context.awaitCausalDependencies(homeShardId);
+        return lockTimeout.timeAdmission(context.awaitCausalDependencies(homeShardId));
     }
 
     private LoopFuture<Void> commitParts() {
@@ -145,12 +144,5 @@ final class MultiPartCommit implements AtomicCommit.Driver<TransactionPart> {
 
     private int getFirstTableId(int partIndex) {
         return parts.get(partIndex).queuedCalls.getFirst().plan().tableId();
-    }
-
-    private static StatementOptions limitLockWait(StatementOptions options) {
-        int timeoutMillis = options.lockTimeoutMillis();
-        return timeoutMillis > 0 && timeoutMillis < CONCURRENT_LOCK_TIMEOUT_MILLIS
-                ? options
-                : options.withLockTimeout(CONCURRENT_LOCK_TIMEOUT_MILLIS);
     }
 }

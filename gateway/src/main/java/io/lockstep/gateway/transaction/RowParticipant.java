@@ -39,6 +39,7 @@ public final class RowParticipant implements Participant {
     private final TransactionContext context;
     private final ShardClient shards;
     private final CommitPacer pacer;
+    private final ConcurrentLockTimeout lockTimeout;
     private final RequestRound round;
     private final TransactionParts parts;
     private final IntSet usedTableIds = new IntArraySet(4);
@@ -50,7 +51,8 @@ public final class RowParticipant implements Participant {
     private long unsentBytes;
     private long totalBytes;
 
-    RowParticipant(TransactionContext context, ShardClient shards, CommitPacer pacer) {
+    RowParticipant(TransactionContext context, ShardClient shards, CommitPacer pacer, ConcurrentLockTimeout lockTimeout) {
+        this.lockTimeout = lockTimeout;
         this.context = context;
         this.shards = shards;
         this.pacer = pacer;
@@ -289,7 +291,7 @@ public final class RowParticipant implements Participant {
         }
         if (all.size() > 1) {
             return hasWrites()
-                    ? awaitPacing().thenCompose(_ -> new MultiPartCommit(context, shards, round, all).start())
+                    ? awaitPacing().thenCompose(_ -> new MultiPartCommit(context, shards, round, lockTimeout, all).start())
                     : flush().thenCompose(_ -> sendCommits());
         }
         TransactionPart part = all.getFirst();
@@ -354,7 +356,7 @@ public final class RowParticipant implements Participant {
     RowParticipant recycle() {
         if (additionCount > MAX_REUSABLE_ADDITION_COUNT || round.isRunning()) {
             parts.releaseMemory();
-            return new RowParticipant(context, shards, pacer);
+            return new RowParticipant(context, shards, pacer, lockTimeout);
         }
         parts.clear();
         usedTableIds.clear();

@@ -47,7 +47,7 @@ public final class TransactionCoordinator {
         this.schema = schema;
         this.loop = loop;
         this.commitMeter = commitMeter;
-        this.rows = new RowParticipant(context, shards, pacer);
+        this.rows = new RowParticipant(context, shards, pacer, new ConcurrentLockTimeout(loop));
     }
 
     /** Returns the current row changes. A commit or a rollback may replace the object. */
