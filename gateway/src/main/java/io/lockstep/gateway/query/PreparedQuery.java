@@ -1,5 +1,6 @@
 package io.lockstep.gateway.query;
 
+import io.lockstep.gateway.transaction.RowParticipant;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -216,7 +217,7 @@ public final class PreparedQuery {
 
     private LoopFuture<RowSource> openSnapshot(StatementContext context, ScannedKeys keys) {
         Session session = context.session();
-        return readLockedRows(session, keys)
+        return readLockedRows(context, keys)
                 .thenCompose(lockedRows -> lockedRows.openSource(
                         session,
                         () -> coverKeyedShards(session, keys)
@@ -261,7 +262,14 @@ public final class PreparedQuery {
     }
 
     /** Without uncommitted writes the cut has the locked rows, since it covers the position that the lock returns. */
-    private LoopFuture<LockedRows> readLockedRows(Session session, ScannedKeys keys) {
+    private LoopFuture<LockedRows> readLockedRows(StatementContext context, ScannedKeys keys) {
+        Session session = context.session();
+        RowParticipant rows = session.coordinator().rows();
+        if (context.allowsDeletedRows()
+                && !session.schema().isActive()
+                && scannedTables.stream().allMatch(table -> rows.hasOnlyDeleted(table.id()))) {
+            return rows.flush().thenApply(_ -> LockedRows.NONE);
+        }
         if (session.transaction().isolation().holdsOneCut()
                 && !session.coordinator().rows().hasWrites()) {
             return LoopFuture.completedFuture(LockedRows.NONE);

@@ -55,6 +55,7 @@ public final class StatementContext implements EvaluationContext {
 
     private int replayedReadCount;
     private boolean isCostly;
+    private boolean allowsDeletedRows;
     private @Nullable Cut scanCut;
     private @Nullable WideRowMemory wideRowMemory;
     private @Nullable Map<String, LoopFuture<List<Object[]>>> systemRowsByName;
@@ -74,6 +75,15 @@ public final class StatementContext implements EvaluationContext {
     /** Returns the rows of the statement's queries with FOR UPDATE. */
     Collection<List<Object[]>> listLockedResults() {
         return lockedResults.values();
+    }
+
+    /** Lets the query return rows that its transaction has deleted, which can save a request for each locked shard key value. */
+    public void allowDeletedRows() {
+        allowsDeletedRows = true;
+    }
+
+    boolean allowsDeletedRows() {
+        return allowsDeletedRows;
     }
 
     void setScanCut(Cut cut) {

@@ -44,6 +44,7 @@ public final class RowParticipant implements Participant {
     private final TransactionParts parts;
     private final IntSet usedTableIds = new IntArraySet(4);
     private final IntSet insertedTableIds = new IntArraySet(2);
+    private final IntSet updatedTableIds = new IntArraySet(2);
     private boolean mayHaveRemovedParents;
     private long ownerId;
     private long additionCount;
@@ -98,6 +99,11 @@ public final class RowParticipant implements Participant {
 
     public IntSet getUsedTableIds() {
         return usedTableIds;
+    }
+
+    /** Returns whether this transaction has changed no row of {@code tableId}, except by deleting it. */
+    public boolean hasOnlyDeleted(int tableId) {
+        return !insertedTableIds.contains(tableId) && !updatedTableIds.contains(tableId);
     }
 
     /** Returns whether this transaction may have inserted or removed a key of one of {@code parentTableIds}. */
@@ -164,6 +170,8 @@ public final class RowParticipant implements Participant {
         if (call.plan().write() instanceof WritePlan.Insert) {
             insertedTableIds.add(tableId);
             part.insertedTableIds.add(tableId);
+        } else if (call.plan().write() instanceof WritePlan.Update) {
+            updatedTableIds.add(tableId);
         }
         if (context.hasDeferredKeys() && call.plan().write() != null) {
             part.uncheckedTableIds.add(tableId);
@@ -361,6 +369,7 @@ public final class RowParticipant implements Participant {
         parts.clear();
         usedTableIds.clear();
         insertedTableIds.clear();
+        updatedTableIds.clear();
         mayHaveRemovedParents = false;
         additionCount = 0;
         ownerId = 0;

@@ -223,6 +223,10 @@ public final class PreparedWrite implements BatchedWrite {
             @Nullable ScanningWrite scanning,
             boolean isSingleStatement) {
         StatementContext context = new StatementContext(session, parameters);
+        if (session.transaction().constraints().isRunningSteps()) {
+            // The source of a referential action only finds the values under which the shards evaluate its condition.
+            context.allowDeletedRows();
+        }
         return SessionWork.compute(session, () -> usedParameters.encodeValues(parameters))
                 .thenCompose(packed -> requireNonNull(source)
                         .open(context)

@@ -274,6 +274,21 @@ class GlobalConstraintSimulationTest extends ScriptedSimulationBase {
         assertThat(session.execute("SELECT count(*) FROM nodes")).isEqualTo("2");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"INSERT INTO nodes VALUES (9, 2)", "UPDATE nodes SET parent = 2 WHERE id = 4"})
+    void cascadeFindsAChildThatItsTransactionHasWritten(String write) {
+        ScriptedSession session = startCluster();
+        session.execute(
+                "CREATE TABLE nodes (id int PRIMARY KEY, parent int REFERENCES nodes ON DELETE CASCADE)",
+                "INSERT INTO nodes VALUES (1, NULL), (2, 1), (3, 2), (4, NULL)",
+                "BEGIN",
+                write,
+                "DELETE FROM nodes WHERE id = 1",
+                "COMMIT");
+
+        assertThat(session.execute("SELECT count(parent) FROM nodes")).isEqualTo("0");
+    }
+
     @Test
     void cascadeMovesARowWithTwoChangedParents() {
         ScriptedSession session = startCluster();
