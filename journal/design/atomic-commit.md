@@ -55,7 +55,7 @@ a script, and the replay of the remaining values after DDL. `per_key` remains on
 
 - **Large transactions group their values.** One shard transaction for each value costs about 640 bytes on the gateway and a lease on the leader. Beyond 256 values, those of one shard
   and one request share a transaction.
-- **A transaction that is sent whole may run twice.** The client has seen nothing, so three or more values are locked concurrently, with a timeout of 20 ms, and only after a timeout in order.
+- **A transaction that is sent whole may run twice.** The client has seen nothing, so three or more values are locked concurrently, with a short timeout, and only after a timeout in order.
 - **A child finds its uncommitted parent by asking the parent's transaction.** Both commit together, so no cut needs to cover the parent first.
 - **A cost:** small `per_key` writes of several values held no lock while they waited, and now can deadlock as in PostgreSQL.
 
@@ -97,8 +97,44 @@ with `DURATION=1 ACCOUNTS=200000`. PostgreSQL 15 has no replica.
 | 2, the last one always the same | 3.0 ms | 2.7 ms | 0.4 ms |
 | 10, the last one always the same | 7.7 ms | 5.3 ms | 0.7 ms |
 
-Two values take 1.9 to 3 times as long as one, so the target is mostly missed. These runs gave no throughput: most of Lockstep's cells with 256 clients counted no transaction, probably
-because opening 256 connections with passwords used up the second. Repeat them with `DURATION=10`.
+Two values take 1.9 to 3 times as long as one, so the target is mostly missed. These runs gave no throughput, probably
+because opening 256 connections with passwords used up the second.
+
+**Latency and throughput** of commit 6d2cffe2 under `latest`, alternating with PostgreSQL 15 without a replica, three runs each. `bench/time-transactions.sh` ran with `ACCOUNTS=200000`, 4 s for each cell
+(PostgreSQL: 2 s) and 22 s of warm-up. Its three suites ran side by side, each with a server on six cores, and all on one disk. The host was contended, most of all in the first run. Each cell has the runs in their order.
+
+| Transaction | One client, median ms | 256 clients, per second | 256 clients, p99 ms | PostgreSQL: one client | PostgreSQL: 256 clients |
+| --- | --- | --- | --- | --- | --- |
+| 1 value | 11.0; 3.1; 2.0 | 16,356; 19,747; 21,319 | 37; 23; 21 | 0.7; 0.9; 0.5 | 8,897; 6,385; 12,060 |
+| 2 values | 6.1; 7.4; 4.5 | 7,729; 9,697; 11,303 | 59; 47; 47 | 1.2; 0.6; 0.6 | 9,606; 7,953; 9,624 |
+| 10 values | 14.7; 9.3; 7.8 | 2,604; 3,793; 4,002 | 555; 233; 198 | 1.0; 0.9; 0.9 | 4,553; 2,854; 3,843 |
+| The hot row alone | 10.8; 3.0; 2.0 | 14,194; 18,312; 19,304 | 39; 22; 21 | 0.7; 0.8; 0.5 | 274; 360; 650 |
+| 2, the last one hot | 6.2; 7.0; 4.6 | 7,475; 8,897; 11,450 | 59; 43; 39 | 1.1; 0.6; 0.6 | 564; 542; 683 |
+| 10, the last one hot | 13.2; 8.8; 7.4 | 2,657; 3,706; 3,916 | 492; 252; 194 | 1.0; 0.9; 0.8 | 592; 528; 700 |
+| Insert without a constraint | 5.6; 2.9; 2.0 | 12,970; 18,716; 22,473 | 46; 25; 20 | 0.6; 0.8; 0.5 | 3,931; 7,747; 14,419 |
+| Insert that references one of 10,000 parents | 2.9; 3.0; 2.2 | 16,274; 18,898; 23,122 | 29; 23; 20 | 1.1; 0.6; 0.6 | 9,358; 10,237; 11,608 |
+| Insert with a global `UNIQUE` | 10.2; 5.8; 4.7 | 4,712; 6,512; 7,247 | 94; 64; 51 | 0.6; 0.6; 0.5 | 12,645; 12,666; 14,099 |
+
+Two values reach 47 to 53% of the throughput of one, and with a hot row 49 to 59%. In the two quieter runs they take 2.2 to 2.4 times as long, so the latency target is missed. Under `latest` one value needs an fsync and a cut, and two need
+both twice, after the round trip for the id. So this protocol cannot get below twice. A foreign key has no measurable cost, and a global `UNIQUE` leaves a third of the throughput.
+
+**The timeout of concurrent locking.** The worst gap was the tail of ten values. A transaction took 50 ms under load, so most conflicts exceeded the fixed 20 ms, and ran again one value at a time. The timeout now follows the session's
+recent waits for a cut, which include no lock wait (`ConcurrentLockTimeout`). Following the whole commit's duration would let deadlocks raise it. These alternating runs had three nodes and the client on four cores of a busy machine:
+
+| | Before: per second | After | Before: p99 ms | After |
+| --- | --- | --- | --- | --- |
+| 10 of 200,000 rows, 256 clients, 12 s | 3,574; 3,062; 1,890 | 3,769; 3,145; 3,486 | 205; 262; 764 | 128; 210; 138 |
+| 4 of 40 rows, 32 clients, 6 s | 300; 303; 285 | 285; 283; 272 | 416; 485; 407 | 458; 484; 394 |
+
+The second row is the cost: where deadlocks are frequent, each lasts longer, and the throughput falls by 5%.
+
+## The memory of prepared changes
+
+A leader admits a prepare against its own memory, but a node follows the shards of many leaders, and cannot refuse their entries. Making leaders ask their followers would add a message, and a slow follower would fail
+commits. Instead a payload counts as the backlog of the state writer, which already slows the log when it is full, and a follower drops it once the store has it. A new leader reads it from the store, on its loop, to resolve it.
+
+A scan copied the listed prepares into its pinned state, and failed with `72000` beyond the budget for those. Above an eighth of that budget it now waits for the resolve entries, and undoes every other entry after the cut. That needs the shard's
+leader, so small prepares keep the copy.
 
 ## What the checker found
 

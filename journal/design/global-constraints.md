@@ -89,3 +89,11 @@ A deferrable constraint is a global index even if it includes the shard key, bec
 at the commit needs no representation of a duplicate either. The cost is that the constraint serves no range scan.
 
 `ConstraintSimulationTest` draws the three kinds of parent key for the same races, and `unique-keys.sql` compares both features with PostgreSQL.
+
+## Deep cascades
+
+Each level of a cascade searched the child table with the transaction's own rows, which it fetched for every value that the cascade had locked so far. That is quadratic. A row that the transaction has deleted is harmless in that search, because
+the shard evaluates the condition again. So the search now reads only the cut, unless the transaction has inserted or updated rows of the table. Deleting a chain of 600 rows on three nodes with 64 shards, on four cores of a busy machine, alternating after one warm-up run:
+6.9, 6.2 and 6.1 s before, and 4.6, 3.6 and 3.0 s after.
+
+Each level still fences and scans every shard. Fencing the whole table after some levels would remove a third of those requests, but block all new children. Reading all descendants at one cut needs memory for the table, and a second pass under the locks. Neither was built.

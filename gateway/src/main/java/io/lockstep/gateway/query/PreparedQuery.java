@@ -1,6 +1,5 @@
 package io.lockstep.gateway.query;
 
-import io.lockstep.gateway.transaction.RowParticipant;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -14,6 +13,7 @@ import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.session.Snapshot;
 import io.lockstep.gateway.session.Transaction;
+import io.lockstep.gateway.transaction.RowParticipant;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;

@@ -1,10 +1,8 @@
 package io.lockstep.gateway.session;
 
-import io.lockstep.sql.catalog.Index;
-import java.util.stream.Stream;
-import com.google.common.collect.Iterables;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.protocol.shard.StatementOptions.DeferredKey;
@@ -13,6 +11,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.ForeignKey;
+import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Namespace;
 import io.lockstep.sql.catalog.Table;
 import java.util.ArrayDeque;
@@ -140,7 +139,8 @@ public final class TransactionConstraints {
         return deferral != ForeignKey.Deferral.NOT_DEFERRABLE
                 && state.modesByKey.getOrDefault(
                         key,
-                        Objects.requireNonNullElse(state.defersAll, deferral == ForeignKey.Deferral.INITIALLY_DEFERRED));
+                        Objects.requireNonNullElse(
+                                state.defersAll, deferral == ForeignKey.Deferral.INITIALLY_DEFERRED));
     }
 
     /** Identifies a UNIQUE constraint by its id, which stays the same if the transaction renames it. */
@@ -249,7 +249,8 @@ public final class TransactionConstraints {
                             && namespace.getLocalName(key.name()).equals(name))
                     .forEach(key -> keys.add(new DeferredKey(table.id(), key.name())));
             table.localIndexes().stream()
-                    .filter(index -> index.isDeferrable() && namespace.getLocalName(index.name()).equals(name))
+                    .filter(index -> index.isDeferrable()
+                            && namespace.getLocalName(index.name()).equals(name))
                     .forEach(index -> keys.add(createKey(index)));
         }
         if (!exists) {

@@ -1,11 +1,11 @@
 package io.lockstep.gateway.transaction;
 
-import io.lockstep.runtime.async.LoopFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.async.LoopFuture;
 
 /**
  * How long the parts of one session's commits wait while they lock concurrently. It ends a deadlock among them, and should outlast the commit

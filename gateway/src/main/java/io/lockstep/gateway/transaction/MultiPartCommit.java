@@ -5,7 +5,6 @@ import io.lockstep.protocol.shard.AtomicCommit;
 import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardTransaction;
-import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
@@ -33,7 +32,12 @@ final class MultiPartCommit implements AtomicCommit.Driver<TransactionPart> {
     private boolean locksInOrder = true;
     private int attemptCount = 1;
 
-    MultiPartCommit(TransactionContext context, ShardClient shards, RequestRound round, ConcurrentLockTimeout lockTimeout, List<TransactionPart> parts) {
+    MultiPartCommit(
+            TransactionContext context,
+            ShardClient shards,
+            RequestRound round,
+            ConcurrentLockTimeout lockTimeout,
+            List<TransactionPart> parts) {
         this.lockTimeout = lockTimeout;
         this.context = context;
         this.shards = shards;

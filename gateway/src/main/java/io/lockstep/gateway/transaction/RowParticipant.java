@@ -52,7 +52,8 @@ public final class RowParticipant implements Participant {
     private long unsentBytes;
     private long totalBytes;
 
-    RowParticipant(TransactionContext context, ShardClient shards, CommitPacer pacer, ConcurrentLockTimeout lockTimeout) {
+    RowParticipant(
+            TransactionContext context, ShardClient shards, CommitPacer pacer, ConcurrentLockTimeout lockTimeout) {
         this.lockTimeout = lockTimeout;
         this.context = context;
         this.shards = shards;
@@ -299,7 +300,8 @@ public final class RowParticipant implements Participant {
         }
         if (all.size() > 1) {
             return hasWrites()
-                    ? awaitPacing().thenCompose(_ -> new MultiPartCommit(context, shards, round, lockTimeout, all).start())
+                    ? awaitPacing()
+                            .thenCompose(_ -> new MultiPartCommit(context, shards, round, lockTimeout, all).start())
                     : flush().thenCompose(_ -> sendCommits());
         }
         TransactionPart part = all.getFirst();

@@ -2,7 +2,6 @@ package io.lockstep.gateway.write;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import io.lockstep.gateway.async.Futures;
@@ -10,7 +9,6 @@ import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.pgwire.SessionMemory;
-import io.lockstep.protocol.shard.ConstraintPlan.EntryAction;
 import io.lockstep.protocol.shard.ReportedChange;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.work.WorkMeter;
@@ -20,13 +18,10 @@ import io.lockstep.sql.packed.MeteredRows;
 import io.lockstep.sql.plan.GlobalConstraints;
 import io.lockstep.storage.PackedRows;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /** Enforces the {@link GlobalConstraints} of one write on the changes that its shards report. See docs/constraints.md. */
 final class ConstraintEnforcer {
@@ -94,11 +89,12 @@ final class ConstraintEnforcer {
                     GlobalConstraints.ReportedTable table =
                             requireNonNull(constraints.tablesById().get(tableId));
                     List<ReportedChange> changes = changesByTableId.get(tableId);
-                    return Futures.forEach(
-                                    table.indexes(),
-                                    index -> updateEntries(session, index, changes, entryCalls))
+                    return Futures.forEach(table.indexes(), index -> updateEntries(session, index, changes, entryCalls))
                             .thenCompose(_ -> actions.addChanges(catalog, tableId, table.references(), changes))
-                            .thenCompose(_ -> Futures.forEach(table.uniqueReferences(), key -> actions.addChildren(catalog, new GlobalConstraints.Reference(tableId, key), changes)));
+                            .thenCompose(_ -> Futures.forEach(
+                                    table.uniqueReferences(),
+                                    key -> actions.addChildren(
+                                            catalog, new GlobalConstraints.Reference(tableId, key), changes)));
                 })
                 .thenCompose(_ -> actions.run())
                 .thenApply(_ -> entryCalls);

@@ -1,6 +1,7 @@
 package io.lockstep.gateway.write;
 
 import static io.lockstep.gateway.session.TransactionConstraints.createKey;
+
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.TransactionConstraints;
 import io.lockstep.runtime.async.LoopFuture;
@@ -39,7 +40,8 @@ final class DeferredEntries implements TransactionConstraints.Step {
     }
 
     static boolean isDeferred(Session session, Index index) {
-        return index.isDeferrable() && session.transaction().constraints().isDeferred(createKey(index), index.deferral());
+        return index.isDeferrable()
+                && session.transaction().constraints().isDeferred(createKey(index), index.deferral());
     }
 
     static void deferChanges(Session session, Table table, Index index, Map<GlobalIndex.Entry, Integer> netCounts) {

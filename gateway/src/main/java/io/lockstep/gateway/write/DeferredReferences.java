@@ -35,7 +35,8 @@ final class DeferredReferences {
     static void postponeKeys(Session session, Table child) {
         TransactionConstraints constraints = session.transaction().constraints();
         for (ForeignKey key : child.foreignKeys()) {
-            if (key.referencesPrimaryKey() && (constraints.isRunningSteps() || key.parentTableId() == child.id())
+            if (key.referencesPrimaryKey()
+                    && (constraints.isRunningSteps() || key.parentTableId() == child.id())
                     && !constraints.isDeferred(child.id(), key)) {
                 constraints.postponeKey(
                         new StatementOptions.DeferredKey(child.id(), key.name()),

@@ -1,25 +1,19 @@
 package io.lockstep.gateway.write;
 
-import io.lockstep.protocol.shard.ReportedChange;
-import io.lockstep.gateway.session.SessionWork;
-import com.google.common.collect.Streams;
 import com.google.common.collect.ArrayListMultimap;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Comparator;
-import java.util.Collection;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.ObjectArrays;
+import com.google.common.collect.Streams;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.protocol.shard.ConstraintKeys;
 import io.lockstep.protocol.shard.ConstraintPlan;
 import io.lockstep.protocol.shard.ConstraintPlan.EntryAction;
+import io.lockstep.protocol.shard.ReportedChange;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -37,11 +31,17 @@ import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the entries of one global unique index, and queues the statements on them. It belongs to one event loop. */

@@ -7,7 +7,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
-import com.google.common.collect.Streams;
 import com.google.common.primitives.Bytes;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.StatementContext;
@@ -15,7 +14,6 @@ import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.gateway.transaction.WriteOutcome;
-import io.lockstep.protocol.shard.ConstraintPlan.EntryAction;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
@@ -33,7 +31,6 @@ import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.ByteKey;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -41,7 +38,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -220,10 +216,13 @@ final class GlobalUpsert {
         private LoopFuture<Map<ProposedRow, byte[]>> findOwners(List<ProposedRow> rows) {
             Map<ProposedRow, byte[]> owners = new HashMap<>();
             return Futures.forEach(ContiguousSet.closedOpen(0, arbiters.size()), arbiterIndex -> {
-Map<GlobalIndex.Entry, ProposedRow> rowsByEntry = new HashMap<>();
-rows.forEach(row -> Stream.ofNullable(row.entries.get(arbiterIndex)).forEach(entry -> rowsByEntry.put(entry, row)));
-return arbiters.get(arbiterIndex).findOwners(session, rowsByEntry.keySet())
-    .thenAccept(found -> found.forEach((entry, owner) -> owners.put(rowsByEntry.get(entry), owner)));
+                        Map<GlobalIndex.Entry, ProposedRow> rowsByEntry = new HashMap<>();
+                        rows.forEach(row -> Stream.ofNullable(row.entries.get(arbiterIndex))
+                                .forEach(entry -> rowsByEntry.put(entry, row)));
+                        return arbiters.get(arbiterIndex)
+                                .findOwners(session, rowsByEntry.keySet())
+                                .thenAccept(found ->
+                                        found.forEach((entry, owner) -> owners.put(rowsByEntry.get(entry), owner)));
                     })
                     .thenApply(_ -> owners);
         }

@@ -107,7 +107,9 @@ public final class PreparedWrite implements BatchedWrite {
         this.rebinder = rebinder;
         table = catalog.getTable(command.plan().tableId());
         remoteParentIds = table.foreignKeys().stream()
-                .filter(key -> key.referencesPrimaryKey() && !key.isLocal(table) && !(command.plan() instanceof WritePlan.Delete))
+                .filter(key -> key.referencesPrimaryKey()
+                        && !key.isLocal(table)
+                        && !(command.plan() instanceof WritePlan.Delete))
                 .mapToInt(ForeignKey::parentTableId)
                 .distinct()
                 .toArray();

@@ -1,13 +1,12 @@
 package io.lockstep.gateway.write;
 
-import io.lockstep.sql.SqlException;
-import io.lockstep.gateway.async.Futures;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Ints;
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.PreparedQuery;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
@@ -24,6 +23,7 @@ import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.work.WorkMeter;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.analyzer.ReferentialStatements;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.ForeignKey;
@@ -76,7 +76,9 @@ final class ReferentialActions {
             Catalog catalog, int parentId, List<Reference> references, List<ReportedChange> changes) {
         Table parent = catalog.getTable(parentId);
         return Futures.forEach(
-                Multimaps.asMap(Multimaps.index(references, reference -> reference.key().listParentColumns(parent))).values(),
+                Multimaps.asMap(Multimaps.index(
+                                references, reference -> reference.key().listParentColumns(parent)))
+                        .values(),
                 group -> addRemovedKeys(catalog, parent, group, changes));
     }
 
@@ -178,7 +180,10 @@ final class ReferentialActions {
         if (!statements.acceptsSeveralKeys()) {
             return Lists.partition(keys, 1);
         }
-        int maxKeyBytes = keys.stream().mapToInt(key -> KeyCodec.encode(key.toArray()).length).max().orElseThrow();
+        int maxKeyBytes = keys.stream()
+                .mapToInt(key -> KeyCodec.encode(key.toArray()).length)
+                .max()
+                .orElseThrow();
         ImmutableListMultimap<ByteKey, List<Object>> keysByPrefix = Multimaps.index(
                 keys,
                 key -> new ByteKey(
@@ -216,7 +221,9 @@ final class ReferentialActions {
 
     private void deferCheck(Reference reference, Step check) {
         constraints.deferCheck(
-                new StatementOptions.DeferredKey(reference.childTableId(), reference.key().name()), check);
+                new StatementOptions.DeferredKey(
+                        reference.childTableId(), reference.key().name()),
+                check);
     }
 
     /** The children of a row must not get a key whose own children move later. */
@@ -258,23 +265,26 @@ final class ReferentialActions {
             if (!exists(catalog, reference)) {
                 return LoopFuture.DONE;
             }
-            return UniqueParents.findMissingKeys(session, catalog, reference, keys).thenCompose(missingKeys -> {
-                if (missingKeys.isEmpty()) {
-                    return LoopFuture.DONE;
-                }
-                if (!mayLackChildren) {
-                    throw createMissingParentError(catalog, reference, missingKeys.getFirst().toArray());
-                }
-                ReferentialStatements statements = createStatements(catalog, reference, /* isDeletion= */ true);
-                return Futures.forEach(
-                        createBatches(statements, missingKeys),
-                        batch -> runQuery(catalog, statements.planViolation(batch, /* acceptsNewParent= */ false))
-                                .thenAccept(rows -> {
-                                    if (!rows.isEmpty()) {
-                                        throw createMissingParentError(catalog, reference, rows.getFirst());
-                                    }
-                                }));
-            });
+            return UniqueParents.findMissingKeys(session, catalog, reference, keys)
+                    .thenCompose(missingKeys -> {
+                        if (missingKeys.isEmpty()) {
+                            return LoopFuture.DONE;
+                        }
+                        if (!mayLackChildren) {
+                            throw createMissingParentError(
+                                    catalog, reference, missingKeys.getFirst().toArray());
+                        }
+                        ReferentialStatements statements = createStatements(catalog, reference, /* isDeletion= */ true);
+                        return Futures.forEach(
+                                createBatches(statements, missingKeys),
+                                batch -> runQuery(
+                                                catalog, statements.planViolation(batch, /* acceptsNewParent= */ false))
+                                        .thenAccept(rows -> {
+                                            if (!rows.isEmpty()) {
+                                                throw createMissingParentError(catalog, reference, rows.getFirst());
+                                            }
+                                        }));
+                    });
         });
     }
 
@@ -302,7 +312,8 @@ final class ReferentialActions {
             Table child = catalog.getTable(reference.childTableId());
             Table parent = catalog.getTable(reference.key().parentTableId());
             ReferentialStatements statements = createStatements(catalog, reference, isDeletion);
-            Function<Boolean, LoopFuture<List<Object[]>>> search = acceptsNewParent -> runQuery(catalog, statements.planViolation(keys, acceptsNewParent));
+            Function<Boolean, LoopFuture<List<Object[]>>> search =
+                    acceptsNewParent -> runQuery(catalog, statements.planViolation(keys, acceptsNewParent));
             // Usually there is no child, and reading the parents takes a call for each of their shard key values.
             return search.apply(false)
                     .thenCompose(rows ->

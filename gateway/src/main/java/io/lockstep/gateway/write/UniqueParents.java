@@ -11,7 +11,6 @@ import io.lockstep.protocol.shard.ReportedChange;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.work.WorkMeter;
-import io.lockstep.sql.analyzer.ReferentialStatements;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Index;
@@ -21,14 +20,12 @@ import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,19 +63,21 @@ final class UniqueParents {
                         session,
                         () -> Maps.uniqueIndex(
                                 keys,
-                                key -> Objects.requireNonNull(entries.computeEntry(
-                                        ReferentialActions.expandKey(parent, reference.key().uniqueColumns(), key.toArray())))))
+                                key -> Objects.requireNonNull(entries.computeEntry(ReferentialActions.expandKey(
+                                        parent, reference.key().uniqueColumns(), key.toArray())))))
                 .thenCompose(keysByEntry -> entries.findOwners(session, keysByEntry.keySet())
-                        .thenApply(owners -> List.copyOf(Maps.filterKeys(keysByEntry, entry -> !owners.containsKey(entry))
-                                .values())));
+                        .thenApply(
+                                owners -> List.copyOf(Maps.filterKeys(keysByEntry, entry -> !owners.containsKey(entry))
+                                        .values())));
     }
 
     private static LoopFuture<List<List<Object>>> findMissingRows(
             Session session, Catalog catalog, Reference reference, List<List<Object>> keys) {
         ShardCall.Replanner planner = current -> ShardPlan.ofQuery(
                 current,
-                Objects.requireNonNull(ScanQuery.match(ReferentialActions.createStatements(current, reference, /* isDeletion= */ true)
-                        .planParentLookup())));
+                Objects.requireNonNull(
+                        ScanQuery.match(ReferentialActions.createStatements(current, reference, /* isDeletion= */ true)
+                                .planParentLookup())));
         ShardPlan plan = planner.replan(catalog);
         ForeignKey foreignKey = reference.key();
         int shardKeyPosition = foreignKey
@@ -96,8 +95,8 @@ final class UniqueParents {
                     return rows.isQueueFull() ? rows.flush() : LoopFuture.DONE;
                 })
                 .thenCompose(_ -> rows.flush())
-                .thenApply(_ -> List.copyOf(
-                        Maps.filterKeys(keysByCall, call -> call.countRows() == 0).values()));
+                .thenApply(_ -> List.copyOf(Maps.filterKeys(keysByCall, call -> call.countRows() == 0)
+                        .values()));
     }
 
     /** Returns the key of a child row as its parent stores it, or null if the row needs no parent. */

@@ -1,10 +1,10 @@
 package io.lockstep.sql.analyzer;
 
-import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Namespace;
 import io.lockstep.sql.catalog.Table;

@@ -76,7 +76,9 @@ final class TableConstraints {
     void addUnique(TableAction.AddUnique add) {
         List<Integer> columns = RelationResolver.getColumns(draft.toTable(), add.columns());
         KeyTypes.requireCanonical(new Plan.TableScan(draft.toTable(), columns).types(), "a unique constraint");
-        if (add.name() != null || add.deferral() != ForeignKey.Deferral.NOT_DEFERRABLE || !columns.equals(draft.primaryKey)) {
+        if (add.name() != null
+                || add.deferral() != ForeignKey.Deferral.NOT_DEFERRABLE
+                || !columns.equals(draft.primaryKey)) {
             addLocalIndex(new Index(
                     CatalogObject.UNASSIGNED_ID,
                     chooseName(add.name(), columns, "key"),
@@ -150,8 +152,8 @@ final class TableConstraints {
                             && ImmutableSet.copyOf(index.getColumns()).equals(ImmutableSet.copyOf(parentColumns)));
             throw new SqlException(
                     isDeferrable ? SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE : SqlState.INVALID_FOREIGN_KEY,
-                    "the columns of a foreign key must match the primary key, or a unique constraint that is not deferrable, of the referenced table \"" + parent.name()
-                            + "\"");
+                    "the columns of a foreign key must match the primary key, or a unique constraint that is not deferrable, of the referenced table \""
+                            + parent.name() + "\"");
         }
         String name = chooseName(add.name(), childColumns, "fkey");
         List<Integer> keyColumns = isPrimaryKey ? parent.primaryKey() : parentColumns;
@@ -169,7 +171,14 @@ final class TableConstraints {
                                 .formatted(name, childType, parentType));
             }
         }
-        ForeignKey key = new ForeignKey(name, columns, parent.id(), add.onDelete(), add.onUpdate(), add.deferral(), isPrimaryKey ? List.of() : keyColumns);
+        ForeignKey key = new ForeignKey(
+                name,
+                columns,
+                parent.id(),
+                add.onDelete(),
+                add.onUpdate(),
+                add.deferral(),
+                isPrimaryKey ? List.of() : keyColumns);
         draft.foreignKeys.add(key);
         draft.addRowCheck(
                 rows -> findOrphans(trimColumns(selectNonNull(rows, columns), key, child, parent), parentKeys),

@@ -1,6 +1,7 @@
 package io.lockstep.sql.catalog;
 
 import static java.util.Objects.requireNonNull;
+
 import io.lockstep.sql.type.TypeKind;
 import java.util.List;
 import java.util.Objects;
@@ -79,7 +80,9 @@ public record ForeignKey(
 
     /** Returns the name of the primary key or unique index that this key references. */
     public String getParentIndexName(Table parent) {
-        return referencesPrimaryKey() ? parent.primaryKeyName() : getUniqueIndex(parent).name();
+        return referencesPrimaryKey()
+                ? parent.primaryKeyName()
+                : getUniqueIndex(parent).name();
     }
 
     /** Requires a key that does not reference the primary key. */
@@ -121,7 +124,10 @@ public record ForeignKey(
      * spaces that the child may have. In the shard key of a local child, they would make it another shard key value.
      */
     public boolean ignoresTrailingSpaces(int position, Table child, Table parent) {
-        return parent.columns().get(listParentColumns(parent).get(position)).type().is(TypeKind.BPCHAR)
+        return parent.columns()
+                        .get(listParentColumns(parent).get(position))
+                        .type()
+                        .is(TypeKind.BPCHAR)
                 && !child.columns().get(columns.get(position)).type().is(TypeKind.BPCHAR)
                 && !(position == 0 && isLocal(child));
     }

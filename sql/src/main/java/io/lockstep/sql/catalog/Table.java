@@ -111,14 +111,17 @@ public record Table(
     public boolean isGlobal(Index index) {
         return hasPrimaryKey()
                 && index.isUnique()
-                && (index.isComputed() || index.isDeferrable() || !index.getColumns().contains(getShardKeyColumn()));
+                && (index.isComputed()
+                        || index.isDeferrable()
+                        || !index.getColumns().contains(getShardKeyColumn()));
     }
 
     /** Returns the first unique index that a foreign key to {@code keyColumns}, in any order, can rely on. */
     public @Nullable Index findReferableIndex(List<Integer> keyColumns) {
         return localIndexes.stream()
                 .filter(index -> index.isUnique() && !index.isComputed() && !index.isDeferrable())
-                .filter(index -> ImmutableMultiset.copyOf(index.getColumns()).equals(ImmutableMultiset.copyOf(keyColumns)))
+                .filter(index ->
+                        ImmutableMultiset.copyOf(index.getColumns()).equals(ImmutableMultiset.copyOf(keyColumns)))
                 .findFirst()
                 .orElse(null);
     }

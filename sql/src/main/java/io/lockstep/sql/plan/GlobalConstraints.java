@@ -1,11 +1,11 @@
 package io.lockstep.sql.plan;
 
-import com.google.common.collect.Streams;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Index;
@@ -28,7 +28,10 @@ public record GlobalConstraints(Map<Integer, ReportedTable> tablesById) {
 
     /** The {@code references} are to this table, and the {@code uniqueReferences} are from it. */
     public record ReportedTable(
-            List<Integer> primaryKey, List<Index> indexes, List<Reference> references, List<ForeignKey> uniqueReferences) {
+            List<Integer> primaryKey,
+            List<Index> indexes,
+            List<Reference> references,
+            List<ForeignKey> uniqueReferences) {
         /** Returns the ordinals of the columns that a report has, in its order. */
         public List<Integer> listColumns() {
             return Streams.concat(
@@ -77,7 +80,9 @@ public record GlobalConstraints(Map<Integer, ReportedTable> tablesById) {
                     .toList();
             List<ForeignKey> uniqueReferences = table.foreignKeys().stream()
                     .filter(key -> !key.referencesPrimaryKey()
-                            && (isMove || write instanceof WritePlan.Insert || write.mayChangeColumns(table, key.columns())))
+                            && (isMove
+                                    || write instanceof WritePlan.Insert
+                                    || write.mayChangeColumns(table, key.columns())))
                     .toList();
             if (!indexes.isEmpty() || !references.isEmpty() || !uniqueReferences.isEmpty()) {
                 reported.put(tableId, new ReportedTable(table.primaryKey(), indexes, references, uniqueReferences));

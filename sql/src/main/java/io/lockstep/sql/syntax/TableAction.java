@@ -25,7 +25,8 @@ public sealed interface TableAction {
 
     record AddPrimaryKey(@Nullable String name, List<String> columns) implements TableAction {}
 
-    record AddUnique(@Nullable String name, List<String> columns, ForeignKey.Deferral deferral) implements TableAction {}
+    record AddUnique(@Nullable String name, List<String> columns, ForeignKey.Deferral deferral)
+            implements TableAction {}
 
     record AddCheck(@Nullable String name, SourceTerm condition) implements TableAction {}
 

@@ -100,7 +100,9 @@ record ConstraintDescription(
                         key.name(),
                         Kind.FOREIGN_KEY,
                         key.columns(),
-                        key.referencesPrimaryKey() ? parent.getPrimaryKeyIndexId() : key.getUniqueIndex(parent).id(),
+                        key.referencesPrimaryKey()
+                                ? parent.getPrimaryKeyIndexId()
+                                : key.getUniqueIndex(parent).id(),
                         null,
                         key));
             }
@@ -125,7 +127,8 @@ record ConstraintDescription(
                         namespace.formatName(parent.name()),
                         printColumns(parent, foreignKey.listParentColumns(parent)),
                         printAction("UPDATE", foreignKey.onUpdate())
-                                + printAction("DELETE", foreignKey.onDelete()) + deferral);
+                                + printAction("DELETE", foreignKey.onDelete())
+                                + deferral);
     }
 
     void describe(Namespace namespace, SystemRows rows) {
@@ -173,7 +176,8 @@ record ConstraintDescription(
                     .set("confmatchtype", "s");
             rows.addRow("information_schema.referential_constraints")
                     .setName("constraint_schema", "constraint_name", name)
-                    .setName("unique_constraint_schema", "unique_constraint_name", foreignKey.getParentIndexName(parent))
+                    .setName(
+                            "unique_constraint_schema", "unique_constraint_name", foreignKey.getParentIndexName(parent))
                     .set("update_rule", foreignKey.onUpdate().getKeywords())
                     .set("delete_rule", foreignKey.onDelete().getKeywords());
         }

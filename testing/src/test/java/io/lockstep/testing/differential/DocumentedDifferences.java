@@ -124,7 +124,8 @@ final class DocumentedDifferences {
     }
 
     /** Returns whether {@code statement} may have two errors, and SQL leaves open which one it meets first. */
-    boolean allowsEitherError(String lockstepState, String postgresState, RandomStatement statement, List<RowWrite> rows) {
+    boolean allowsEitherError(
+            String lockstepState, String postgresState, RandomStatement statement, List<RowWrite> rows) {
         // A shard checks a row's foreign keys before the gateway claims its entries in a global index.
         if (hasGlobalConstraints(statement)
                 && lockstepState.equals(SqlState.FOREIGN_KEY_VIOLATION)

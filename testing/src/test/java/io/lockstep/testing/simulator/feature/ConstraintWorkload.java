@@ -170,7 +170,8 @@ final class ConstraintWorkload extends Workload {
         for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
             String sql = simulation.drawBoolean(0.7)
                     ? writes.get()
-                    : simulation.drawElement(List.of(drawParentWrite(), drawChildWrite(), drawPlayerWrite(), drawSeatWrite()));
+                    : simulation.drawElement(
+                            List.of(drawParentWrite(), drawChildWrite(), drawPlayerWrite(), drawSeatWrite()));
             boolean hasSavepoint = simulation.drawBoolean(0.3);
             Response response = hasSavepoint ? client.tryExecuteSql("SAVEPOINT s", sql) : client.tryExecuteSql(sql);
             countRefusal(response);
@@ -322,7 +323,10 @@ final class ConstraintWorkload extends Workload {
                 "the look-up of position " + code,
                 query.apply("SELECT id FROM seats WHERE position = " + code),
                 query.apply("SELECT id FROM seats WHERE position + 0 = " + code));
-        for (String sql : List.of("SELECT position FROM seats", "SELECT code FROM players", "SELECT lower(name) FROM players WHERE is_active")) {
+        for (String sql : List.of(
+                "SELECT position FROM seats",
+                "SELECT code FROM players",
+                "SELECT lower(name) FROM players WHERE is_active")) {
             List<String> values = query.apply(sql);
             checks.checkCondition(
                     ConstraintCheck.NO_DUPLICATE,
