@@ -159,6 +159,7 @@ final class Follower {
 
     private void copyDatabase(Source source, Mirror mirror) throws SQLException, InterruptedException {
         checkSource(source, mirror);
+        WarmUp.applyBatches(mirror);
         source.dropReplication();
         source.createPublication();
         Set<Long> oids = copier.publishTables(
