@@ -159,7 +159,6 @@ final class Follower {
 
     private void copyDatabase(Source source, Mirror mirror) throws SQLException, InterruptedException {
         checkSource(source, mirror);
-        WarmUp.applyBatches(mirror);
         source.dropReplication();
         source.createPublication();
         Set<Long> oids = copier.publishTables(
