@@ -165,6 +165,7 @@ final class Follower {
                 source, source.fetchSchema(excludedNames).tables().values());
         try (SourceSnapshot snapshot = SourceSnapshot.create(source, /* isTemporary= */ false)) {
             List<SourceTable> copies = copier.copyTables(snapshot, oids, mirror);
+            mirror.reconnectIfLost();
             FollowedSchema schema = new FollowedSchema(source, mirror);
             schema.addCopiedTables(copies);
             schema.writer()

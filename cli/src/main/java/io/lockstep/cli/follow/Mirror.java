@@ -30,6 +30,8 @@ final class Mirror implements AutoCloseable {
               source_commit_time = coalesce(?::text::timestamptz, source_commit_time)
             WHERE name = 'source'""";
 
+    private static final int VALIDATION_TIMEOUT_SECONDS = 10;
+
     enum Phase {
         COPYING,
         FOLLOWING,
@@ -40,15 +42,32 @@ final class Mirror implements AutoCloseable {
     /** The followed tables have exactly the transactions that commit before {@code appliedLsn}. */
     record Progress(Phase phase, long appliedLsn, @Nullable String sourceCommitTime, List<String> excludedNames) {}
 
-    private final Database database;
+    private final DatabaseUrl url;
+    private final int hostIndex;
+    private Database database;
 
     Mirror(DatabaseUrl url, int hostIndex) throws SQLException {
-        database = Database.connect(url, hostIndex);
+        this.url = url;
+        this.hostIndex = hostIndex;
+        database = openDatabase(url, hostIndex);
+    }
+
+    private static Database openDatabase(DatabaseUrl url, int hostIndex) throws SQLException {
+        Database opened = Database.connect(url, hostIndex);
         try {
-            database.execute("SET lockstep.follower = on; SET search_path = public; SET statement_timeout = 0");
+            opened.execute("SET lockstep.follower = on; SET search_path = public; SET statement_timeout = 0");
+            return opened;
         } catch (SQLException e) {
-            database.close();
+            opened.close();
             throw e;
+        }
+    }
+
+    /** Replaces the connection if its node has failed while it was idle. */
+    void reconnectIfLost() throws SQLException {
+        if (!connection().isValid(VALIDATION_TIMEOUT_SECONDS)) {
+            database.close();
+            database = openDatabase(url, hostIndex + 1);
         }
     }
 
