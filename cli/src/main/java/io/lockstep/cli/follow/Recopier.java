@@ -49,6 +49,8 @@ final class Recopier {
                 List.copyOf(Maps.filterKeys(currentTables, staleOids::contains).values());
         for (SourceTable table : remainingTables) {
             if (table.problem() != null) {
+                // The source may refuse writes to such a table while it is published.
+                source.setPublished(table, false);
                 throw CannotFollowException.forTables(List.of(table), table.problem() + ".");
             }
         }

@@ -27,6 +27,12 @@ SELECT json_build_object(
     WHEN c.relkind = 'p' AND c.relreplident <> 'd' THEN 'is partitioned and has a replica identity other than DEFAULT'
     WHEN c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent)) THEN 'uses inheritance'
     WHEN c.relpersistence = 'u' THEN 'is unlogged'
+    -- Once such a table is published, the source refuses its updates and deletions.
+    WHEN current_setting('server_version_num')::int >= 180000
+      AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped)
+      AND (k.oid IS NULL OR c.relreplident = 'f'
+        OR EXISTS (SELECT FROM pg_class p WHERE p.relispartition AND p.relreplident = 'f' AND pg_partition_root(p.oid) = c.oid))
+      THEN 'has a generated column, with which PostgreSQL 18 needs a primary key and REPLICA IDENTITY DEFAULT'
     WHEN k.oid IS NULL THEN NULL
     WHEN k.condeferrable THEN 'has a deferrable primary key'
     WHEN c.relreplident NOT IN ('d', 'f') THEN 'has a replica identity other than DEFAULT or FULL'

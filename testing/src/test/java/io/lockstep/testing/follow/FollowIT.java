@@ -199,6 +199,19 @@ final class FollowIT extends FollowTestBase {
     }
 
     @Test
+    void stopsPublishingATableThatItCanNoLongerFollow() throws Exception {
+        executeInSource("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)");
+        startFollower();
+
+        executeInSource("ALTER TABLE t REPLICA IDENTITY NOTHING");
+
+        assertThat(waitForExit(2)).contains("\"t\" has a replica identity other than");
+        executeInSource("UPDATE t SET k = 2", "ALTER TABLE t REPLICA IDENTITY DEFAULT");
+        startFollower();
+        assertSameRows("TABLE t");
+    }
+
+    @Test
     void refusesAnUnloggedTableAndASlotThatHasMoved() throws Exception {
         executeInSource("CREATE TABLE t (k int PRIMARY KEY); CREATE UNLOGGED TABLE log (line text)");
         launchFollower();
