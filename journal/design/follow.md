@@ -19,9 +19,36 @@ Only the chosen design was built and measured. The others were compared by reaso
 | Comparison | A snapshot of the source, plus the changes of a temporary slot up to the cluster's cut | Pausing the follower needs a lease, and raises the lag. Skipping changed rows never checks the hot ones. |
 | Cutover | A trigger makes the source refuse writes | A lock only delays them, and they are lost once it is released. |
 
-PostgreSQL replicates no DDL. The stream announces column names as of its own position, and the catalog has their identity as of now. The follower combines the two, and stops if they
-are ambiguous, or if the table's file has changed together with a column. That is conservative: a `TRUNCATE` and an `ADD COLUMN` within one second, or while the follower is stopped, can stop
-it too. Comparing the transaction ids of the column and the rewrite would be exact only until the next `VACUUM FULL`.
+PostgreSQL replicates no DDL. The stream announces column names as of its own position, and the catalog has their identity as of now. The follower combines the two, and calls the table stale if they
+are ambiguous, or if the table's file has changed together with a column. That is conservative: a `TRUNCATE` and an `ADD COLUMN` within one second, or while the follower is stopped, look the same.
+Comparing the transaction ids of the column and the rewrite would be exact only until the next `VACUUM FULL`.
+
+### Stale tables
+
+A stale table first stopped the command, and the remedy dropped its views. Now it is copied again at a new snapshot. The snapshot is taken before the copy, so the other tables' changes up to it are few unless the
+follower was stopped. One transaction applies them, truncates the table and refills it from the copy. Letting the other tables advance during the copy would lower the lag, but a view that joins them would show
+parts of transactions. Writing only the differing rows would spare readers the wait, but a rewrite changes every row, and only a refill has no size limit.
+
+### Tables without a primary key
+
+The stream has the whole old row under `REPLICA IDENTITY FULL`, so a batch is a change in the count of each distinct row. One `DELETE ... RETURNING` removes all equal rows, and those that should remain are inserted again.
+A key made of the row's hash would need no index, but it changes with every new column, and a parallel copy cannot number equal rows. The follower copies the first column of one of the source's indexes for that deletion.
+
+Single runs on four shared cores, with 500,000 rows:
+
+| Deletion | One row | Many rows |
+| --- | --- | --- |
+| `= ANY (array)`, with the index | 84 to 96 ms | 30,000 overloaded the shards, because each row's call carried the whole array |
+| A join with the array, in parts of 1,000 rows so that each may use the index | | 30,000 in 18 s. Only the first part used the index, apparently because the table then had uncommitted writes |
+| **One join with the array** | 21 to 146 ms; 1.6 s without the index | 19,901 in 1.6 s; 2.7 s without the index |
+
+PostgreSQL 18 refuses updates of a published table that has `REPLICA IDENTITY FULL` and a generated column, so such a table is not published. If the column is added while the follower is stopped, the source refuses them until it starts again.
+
+### Partitioned tables
+
+The publication sends a partition's changes as those of its root. It sends nothing when a partition is truncated, dropped, detached or attached. Publishing the partitions would send the truncation, but none of the others, and each has its own order of columns.
+So the follower reads the partitions' files and attachments before each commit, after waiting for their locks, and any change except a new empty partition makes the table stale. A partition that came and went
+between two checks shows in the stream's relation messages. The catalog does not tell a partition that was created in place from one that was attached with rows, so one that is filled within a batch of its creation costs a needless copy.
 
 ## Measurement
 
@@ -34,16 +61,34 @@ cluster had default settings and maintained the benchmark's views. Lag runs from
 | The benchmark's mix, saturated | 2,168; 2,259; 2,171 | 68 to 106 | 19 to 27 ms | 33 to 53 ms |
 | Only writes, saturated | 7,611; 8,056; 7,877 | 60 to 64 | 24 to 26 ms | 38 to 48 ms |
 
-The first window misses the target; the likely cause is code that is not compiled yet. The follower's own limit was not reached. The copy of 3 million orders took 10 to 11 s, and the comparison of
+The follower's own limit was not reached. The copy of 3 million orders took 10 to 11 s, and the comparison of
 3.9 million rows 15 to 17 s. The runs did not measure when a view shows a change.
+
+### The first window
+
+The first window misses the target. Three alternating runs with 20,000 customers logged every batch that was over 90 ms late, and then restarted only the follower. The warm-up applied generated batches to a scratch
+table for 3 s before the copy; the commits "Warm up the path of a batch before the first copy" and the next one add and remove it. The host withheld CPU time in the second and third pair.
+
+| Lag p99 of the first 10 s | Without the warm-up | With it |
+| --- | --- | --- |
+| New follower and nodes | 297, 710, 360 ms | 154, 373, 200 ms |
+| Batches over 90 ms | 12, 64, 34 | 4, 5, 9 |
+| Restarted follower, same nodes | 103, 349, 63 ms | 55, 116, 89 ms |
+
+In the undisturbed pair, the late batches all fell in the first 1.0 s of load, or 0.2 s with the warm-up, and the first commit took 186 and 98 ms. Since a new follower on used nodes is much faster, most of it is in the nodes, presumably
+code that is not compiled yet and plans that are not cached. At saturation one batch of 200 ms is already over 1% of the window. The warm-up halves the figure and still misses the target. It was removed, because it helps only
+a source that is idle during the copy and then saturated at once. A busy source starts with the backlog of the copy, which warms the same code.
+
+### Large transactions
 
 Large transactions are slow. On four cores that other work shared, single runs applied an update of 405,000 rows in 7.5 s, and a deletion of 200,000 rows in 30 s, because a composite key takes
 one statement for each shard key value. Everything behind such a transaction waits.
 
 ## Faults
 
-`FollowFaultIT` kills the follower, nodes and the source under numbered transfers, and fails when a planted bug commits inside a source transaction. One further run followed the benchmark on PostgreSQL 15, with three
-kills of the follower and one of each node, then compared and cut over under load. All 21,971 reads of two views had equal totals of customers and orders, and both sides ended with the same count and sums. Django's contrib schema was
+`FollowFaultIT` kills the follower, nodes and the source under numbered transfers, also during a new copy of a table, and fails when a planted bug commits inside a source transaction. `bench/check-follow.sh` does the same under the
+benchmark. In one run with 3,000 customers on four shared cores, it killed the follower and the source three times and each node once, then compared and cut over under load. All 28,247 reads of views and 312 of tables had equal totals of
+customers and orders, none failed with an SQL error, and both sides ended with the same rows. The Spree shop of Datadog's `storedog` (99 tables, 274,000 rows) was followed, compared and cut over with every definition. Django's contrib schema was
 followed and cut over from PostgreSQL 18 as a user without superuser rights, and from 15 with a cutover that was killed and repeated.
 
 ## What went wrong
@@ -52,6 +97,6 @@ The first version ended a batch only by its number of messages. Many wide transa
 
 ## Not built
 
-- Copying one table again in place, which would keep its views. It needs one transaction from the stop to the new snapshot.
 - Resuming the first copy after the command or the source has failed, since the snapshot is gone.
-- Tables without a primary key, partitioned tables, and replication back to the source.
+- Partitioned tables without a primary key: a new partition lacks `REPLICA IDENTITY FULL`, so the source would refuse its updates.
+- Replication back to the source.

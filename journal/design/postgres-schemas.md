@@ -14,6 +14,7 @@ the projector or the page read. The options below were compared by reasoning; no
 | Enums | A value is text: its sort key, a space and its label. Keys, comparisons and views need no catalog. | A number needs the catalog wherever a row is sent, including the page read. The bare label sorts wrongly. | Renaming a label would rewrite the rows, so it is refused. |
 | Expression and partial indexes | A dataflow maintains them, like any index without the shard key. | Evaluating them in the shard's write path. | They cannot be unique. An expression that fails on a row fails reads of the index, not the write. |
 | Sequences | `CACHE 1`, the default, takes each request's values from the controller, so they are in order. | Ranges per node let a later insert get a lower id, which breaks `ORDER BY id` in applications. | A commit of the controller per request. `CACHE 100` and existing sequences keep ranges. |
+| `RESTART IDENTITY` | The sequence gets a new counter id, which a rollback reverts with the rest of the catalog. | `setval` survives a rollback, and would then repeat the ids of the restored rows. A new sequence needs new defaults and grants. | The controller finds a restarted sequence by a scan of the catalog's sequences. |
 | Case folding | A new cluster folds Unicode. An upgraded one, and a restore of its backup, keep ASCII. | Changing it in place would change stored view keys and the meaning of checks. | Two behaviours remain. |
 | Grants | A new user has no privilege. Existing users keep theirs. | With an implicit `READ`, a grant on one table would restrict nothing. | Scripts need `GRANT READ`. |
 
