@@ -39,6 +39,9 @@ final class Follower {
     private boolean hasState;
     private long appliedLsn;
 
+    /** Whether no schema check has completed since the last failure. Each one advances the position, even if it fails. */
+    private boolean isRetrying;
+
     Follower(
             DatabaseUrl sourceUrl,
             DatabaseUrl url,
@@ -68,10 +71,11 @@ final class Follower {
                 }
                 if (RetryingConnection.isTransient(e)) {
                     System.err.println("retrying after an error: " + e.getMessage());
-                } else if (failedLsn != appliedLsn) {
+                } else if (failedLsn != appliedLsn && !isRetrying) {
                     // A second attempt finds what another command has changed, and DDL of the source that was not
                     // visible yet.
                     failedLsn = appliedLsn;
+                    isRetrying = true;
                 } else if (e instanceof StaleTableException cause) {
                     recopier.addStaleTable(cause);
                 } else {
@@ -208,6 +212,7 @@ final class Follower {
                             && tryAdoptSchema(source, mirror, schema, applier, current)) {
                         adopted = current;
                     }
+                    isRetrying &= !current.equals(adopted);
                     Stopwatch sinceCheck = Stopwatch.createStarted();
                     while (sinceCheck.elapsed().compareTo(SCHEMA_CHECK_INTERVAL) < 0) {
                         applier.applyBatch(Applier.NO_LIMIT);

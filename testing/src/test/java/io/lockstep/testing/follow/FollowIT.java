@@ -172,6 +172,18 @@ final class FollowIT extends FollowTestBase {
     }
 
     @Test
+    void copiesATableAgainThatIsRewrittenWithoutALaterChange() throws Exception {
+        executeInSource("CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)");
+        startFollower();
+
+        executeInSource("ALTER TABLE t ALTER v TYPE bigint USING v * 100");
+
+        waitUntil(() -> readFollowerLog().contains("copied again"));
+        executeInSource("INSERT INTO t VALUES (2, 2)");
+        assertSameRows("TABLE t");
+    }
+
+    @Test
     void stopsBeforeAWrongRowAndResumesWithANewCopy() throws Exception {
         executeInSource("CREATE TABLE t (k int PRIMARY KEY, v numeric); INSERT INTO t VALUES (1, 1)");
         startFollower();
