@@ -37,11 +37,14 @@ final class Recopier {
 
     void recopyTables(Source source, Mirror mirror, FollowedSchema schema, Applier applier)
             throws SQLException, InterruptedException {
+        Map<Long, SourceTable> currentTables = source.fetchSchema(List.of()).tables();
+        // The stream gives no sign of the changes that it lacks.
+        staleOids.addAll(
+                Maps.filterValues(currentTables, table -> !table.isPublished()).keySet());
         staleOids.retainAll(schema.tables().keySet());
         if (staleOids.isEmpty()) {
             return;
         }
-        Map<Long, SourceTable> currentTables = source.fetchSchema(List.of()).tables();
         findStaleTables(schema, currentTables);
         List<SourceTable> staleTables =
                 staleOids.stream().map(schema::suspendTable).toList();
