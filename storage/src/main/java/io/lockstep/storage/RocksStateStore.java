@@ -111,17 +111,26 @@ final class RocksStateStore implements StateStore {
     @Override
     public boolean tryScanInPlace(
             byte[] from, byte[] to, boolean reverse, int maxSkippedCount, Predicate<ScannedEntry> visitor) {
-        return callNative(() -> {
-            try {
-                iterateRange(null, from, to, reverse, true, maxSkippedCount, new RocksScannedEntry(visitor));
-                return true;
-            } catch (RocksDBException e) {
-                if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
-                    return false;
-                }
-                throw e;
+        return callNative(() -> tryScanRange(null, from, to, reverse, maxSkippedCount, visitor));
+    }
+
+    private boolean tryScanRange(
+            @Nullable Snapshot snapshot,
+            byte[] from,
+            byte[] to,
+            boolean reverse,
+            int maxSkippedCount,
+            Predicate<ScannedEntry> visitor)
+            throws RocksDBException {
+        try {
+            iterateRange(snapshot, from, to, reverse, true, maxSkippedCount, new RocksScannedEntry(visitor));
+            return true;
+        } catch (RocksDBException e) {
+            if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
+                return false;
             }
-        });
+            throw e;
+        }
     }
 
     private void scanRange(@Nullable Snapshot snapshot, byte[] from, byte[] to, boolean reverse, EntryVisitor visitor)
@@ -566,6 +575,12 @@ final class RocksStateStore implements StateStore {
                 iterateRange(snapshot, from, to, reverse, fillsCache, 0, new RocksScannedEntry(visitor));
                 return true;
             });
+        }
+
+        @Override
+        public boolean tryScanInPlace(
+                byte[] from, byte[] to, boolean reverse, int maxSkippedCount, Predicate<ScannedEntry> visitor) {
+            return callPinned(() -> tryScanRange(snapshot, from, to, reverse, maxSkippedCount, visitor));
         }
 
         private <T extends @Nullable Object> T callPinned(NativeCall<T> call) {
