@@ -33,6 +33,8 @@ final class FakeShards {
 
     private record SubscriptionId(Address subscriber, long id) {}
 
+    int maxPageRowCount = Integer.MAX_VALUE;
+
     private final List<List<Change>> logs;
     private final Map<Integer, Map<ByteKey, byte[]>> tables = new HashMap<>();
     private final Map<SubscriptionId, Sender> senders = new LinkedHashMap<>();
@@ -130,7 +132,9 @@ final class FakeShards {
                 .filter(change -> change.storageId() == scan.storageId())
                 .forEach(change -> rows.compute(change.key(), (_, _) -> change.after()));
         rows.headMap(new ByteKey(scan.fromKey())).clear();
-        int rowCount = Math.min(rows.size(), rpc.endpoint().loop().random().nextInt(1, rows.size() + 20));
+        int rowCount = Math.min(
+                Math.min(rows.size(), maxPageRowCount),
+                rpc.endpoint().loop().random().nextInt(1, rows.size() + 20));
         ByteWriter packedRows = new ByteWriter();
         for (int i = 0; i < rowCount; i++) {
             packedRows.writeLengthPrefixed(rows.pollFirstEntry().getValue());

@@ -36,6 +36,7 @@ class InitialStepTest {
     @Test
     void consumerDoesNotWaitForTheEndOfAProducerThatHasNothingForIt() {
         ProjectorFixture fixture = createFixture(64 << 20, 2, ROW_COUNT);
+        fixture.shards.maxPageRowCount = 5000;
         AtomicLong pageCount = new AtomicLong();
         fixture.simulation.network().setInterceptor((_, destination, message) -> {
             boolean isPageOfSecondPair = destination.nodeId() > 2
@@ -47,6 +48,33 @@ class InitialStepTest {
         fixture.simulation.runFor(Duration.ofSeconds(1));
         assertThat(view.partitions())
                 .allSatisfy(partition -> assertThat(partition.changeCount()).isBetween(1L, ROW_COUNT / 3L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void buildRunsAtThePaceOfTheFasterReplica(int slowNodeId) {
+        var fixture = new ProjectorFixture(1, 64 << 20, 1);
+        fixture.shards.maxPageRowCount = 250;
+        for (long id = 0; id < ROW_COUNT / 4; id++) {
+            fixture.upsertRow("a", id, id, null, "x".repeat(1000));
+        }
+        AtomicLong pageCount = new AtomicLong();
+        fixture.simulation.network().setInterceptor((sender, destination, message) -> {
+            if (!(message instanceof RpcEndpoint.Response response && response.body() instanceof ScanPage)) {
+                return message;
+            }
+            // The slow replica leads at first, so the view follows it.
+            int delayMillis = destination.nodeId() != slowNodeId ? 20 : pageCount.incrementAndGet() <= 40 ? 5 : 80;
+            fixture.simulation.schedule(
+                    Duration.ofMillis(delayMillis).toNanos(),
+                    () -> fixture.simulation.network().deliver(sender, destination, message));
+            return null;
+        });
+        MaintainedView view = fixture.createView("SELECT id, label FROM a", false, 1, 1);
+        // The 120 pages take the replicas about 2.2 and 6 s.
+        assertThat(fixture.simulation.tryRunUntil(() -> view.hasApplied(fixture.getStartCut(1)), Duration.ofSeconds(4)))
+                .isTrue();
+        fixture.assertViewsAreExact();
     }
 
     @Test

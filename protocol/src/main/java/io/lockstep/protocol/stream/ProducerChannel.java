@@ -26,6 +26,7 @@ final class ProducerChannel {
     private boolean isOpen;
     private boolean hasGap;
     private @Nullable Watermark watermark;
+    private @Nullable StreamPosition reportedEndPosition;
     private long openingCut;
     private long openingTick;
     private int retryTicks = MIN_RETRY_TICKS;
@@ -100,6 +101,15 @@ final class ProducerChannel {
 
     void recordFrame(Frame frame) {
         lastCompleteCut = frame.nextPosition().cut() - 1;
+    }
+
+    void recordEndPosition(StreamPosition end) {
+        reportedEndPosition = end;
+    }
+
+    /** Returns whether the replica's last status showed a frame at or after {@code position}. */
+    boolean hasReportedFramesFrom(StreamPosition position) {
+        return reportedEndPosition != null && reportedEndPosition.compareTo(position) > 0;
     }
 
     void markGap() {

@@ -31,6 +31,9 @@ final class ProducerSet {
 
     private static final int MAX_REDUNDANT_FRAMES_PER_CUT = 16;
 
+    /** The same within one cut, such as that of a build. */
+    private static final int MIN_PRODUCER_LAG_FRAMES = 16;
+
     /** Gives a restarting replica time to answer before the position is declared lost. */
     private static final int NOT_RETAINED_TIMEOUT_TICKS = 100;
 
@@ -152,11 +155,13 @@ final class ProducerSet {
         notRetainedTicks = 0;
         nodesWithoutPosition.remove(channel.nodeId);
         StreamPosition end = status.endPosition();
+        channel.recordEndPosition(end);
         boolean endsStall = stalledTicks >= getStallTimeoutTicks() && end.compareTo(position) > 0;
         boolean shouldOpen = channel.isOpen()
                 ? !status.isSubscribed() || channel.hasGap() || (endsStall && channel.pollRetry())
                 : endsStall
                         || isWaitingFarBehind(end.cut())
+                        || hasOutrunOpenChannels(end)
                         || ((isPreferred(channel) || isRedundant()) && isCurrent(position) && isCurrent(end));
         if (shouldOpen) {
             openChannel(channel);
@@ -184,6 +189,7 @@ final class ProducerSet {
             checker.takeSample(subscription.position());
         }
         boolean probesAll = hasLostProducer
+                || (isWaitingWithinLargeCut() && subscriber.tickCount() % BUSY_PROBE_TICKS == 0)
                 || subscriber.tickCount()
                                 % (stalledTicks >= stallTimeoutTicks ? stallTimeoutTicks : PERIODIC_PROBE_TICKS)
                         == 0;
@@ -245,6 +251,18 @@ final class ProducerSet {
 
     private boolean isWaitingFarBehind(long nextCut) {
         return nextCut - subscription.position().cut() >= MIN_PRODUCER_LAG_CUTS && subscription.isWaiting();
+    }
+
+    private boolean isWaitingWithinLargeCut() {
+        return subscription.position().part() >= MIN_PRODUCER_LAG_FRAMES && subscription.isWaiting();
+    }
+
+    /** Returns whether a replica at {@code end} is far ahead within a large cut, while the open channels have nothing left to send. */
+    private boolean hasOutrunOpenChannels(StreamPosition end) {
+        StreamPosition position = subscription.position();
+        return isWaitingWithinLargeCut()
+                && end.compareTo(new StreamPosition(position.cut(), position.part() + MIN_PRODUCER_LAG_FRAMES)) >= 0
+                && channels.stream().noneMatch(channel -> channel.isOpen() && channel.hasReportedFramesFrom(position));
     }
 
     /** A replica on this node is enough, because it pauses and fails together with its consumer. */
