@@ -1,5 +1,7 @@
 package io.lockstep.projector.state;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.StateReader;
@@ -21,8 +23,13 @@ public final class StateCache {
     private final PagePool pagePool;
     private final StatePreloader preloader;
     private final SequencedSet<RecordPage> pages = new LinkedHashSet<>();
+
+    /** The oldest pages, which eviction has skipped because their stage was mostly dirty. No set is empty. */
+    private final Map<StageState, SequencedSet<RecordPage>> skippedPages = new LinkedHashMap<>();
+
     private final SequencedSet<RecordPage> sparsePages = new LinkedHashSet<>();
     private final ByteWriter buffer = new ByteWriter();
+    private int pageCount;
     private long usedBytes;
     private long reportedBytes;
     private long deferredBytes;
@@ -65,14 +72,40 @@ public final class StateCache {
     }
 
     private void evictPages(long capacityBytes, int retainedQuarters) {
-        for (int remaining = pages.size(); usedBytes > capacityBytes && remaining > 0; remaining--) {
-            RecordPage page = pages.getFirst();
-            // The pages of a stage that is mostly dirty would be copied again and again, to free almost nothing.
-            if (page.owner.getPinnedBytes() > page.owner.arena().getTotalBytes() / 4 * 3) {
-                requeuePage(page);
-            } else {
-                page.owner.removePage(page, page.endOffset / 4 * retainedQuarters, true);
+        for (int remaining = pageCount; usedBytes > capacityBytes && remaining > 0; remaining--) {
+            RecordPage page = findOldestEvictablePage();
+            if (page == null) {
+                return;
             }
+            page.owner.removePage(page, page.endOffset / 4 * retainedQuarters, true);
+        }
+    }
+
+    /** Skips each page only once, since a cache that is full of dirty records is over its capacity after every slice. */
+    private @Nullable RecordPage findOldestEvictablePage() {
+        for (Map.Entry<StageState, SequencedSet<RecordPage>> skipped : skippedPages.entrySet()) {
+            if (!isMostlyDirty(skipped.getKey())) {
+                return skipped.getValue().getFirst();
+            }
+        }
+        while (!pages.isEmpty() && isMostlyDirty(pages.getFirst().owner)) {
+            RecordPage page = pages.removeFirst();
+            skippedPages.computeIfAbsent(page.owner, _ -> new LinkedHashSet<>()).add(page);
+        }
+        return pages.isEmpty() ? null : pages.getFirst();
+    }
+
+    /** The pages of such a stage would be copied again and again, to free almost nothing. */
+    private static boolean isMostlyDirty(StageState stage) {
+        return stage.getPinnedBytes() > stage.arena().getTotalBytes() / 4 * 3;
+    }
+
+    private void dequeuePage(RecordPage page) {
+        if (!pages.remove(page)) {
+            skippedPages.computeIfPresent(page.owner, (_, skipped) -> {
+                skipped.remove(page);
+                return skipped.isEmpty() ? null : skipped;
+            });
         }
     }
 
@@ -117,11 +150,13 @@ public final class StateCache {
 
     void addPage(RecordPage page) {
         pages.add(page);
+        pageCount++;
         usedBytes += page.bytes.length;
     }
 
     void requeuePage(RecordPage page) {
-        pages.addLast(page);
+        dequeuePage(page);
+        pages.add(page);
     }
 
     void addSparsePage(RecordPage page) {
@@ -129,7 +164,8 @@ public final class StateCache {
     }
 
     void removePage(RecordPage page) {
-        pages.remove(page);
+        dequeuePage(page);
+        pageCount--;
         sparsePages.remove(page);
         usedBytes -= page.bytes.length;
         pagePool.release(page.bytes);
