@@ -62,6 +62,9 @@ changes other rows, and transactions ignored flat joins. Only the last option wa
 A large transaction also no longer leaves a debt in the pacer of the small ones. In `BackpressureSimulationTest`, one session offers three times what a flat index applies.
 Its lag after 31 s was 25.6 s without this, and stays below 5 s with it.
 
+One statement that repriced 100,000 products still got 586 concurrent checkouts refused, on a busy node. The views were not paced for while they stalled on its cut, but were as soon as they
+advanced again, with a lag above the trigger and an apply rate that the stall had lowered. The lag that one stall leaves now paces no small transaction while it shrinks by 0.25 s per second.
+
 ## What remains
 
 Lag is the age of the oldest unapplied cut, so it reaches the trigger late and a step overshoots. The start of a bulk load

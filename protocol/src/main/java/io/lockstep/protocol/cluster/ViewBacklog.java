@@ -30,7 +30,7 @@ public record ViewBacklog(
     /**
      * The slowest view partition of one dataflow, judged by its median replica.
      *
-     * @param isStalled whether {@code appliedCut} has stopped advancing
+     * @param isStalled whether {@code appliedCut} has stopped advancing, or is catching up fast enough after it had
      * @param hasFanOut whether one row change can cost arbitrarily much, so that fewer writes need not reduce the lag
      */
     public record Entry(long dataflowId, long appliedCut, long lagMillis, boolean isStalled, boolean hasFanOut) {}

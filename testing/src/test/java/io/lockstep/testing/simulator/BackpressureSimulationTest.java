@@ -85,6 +85,28 @@ class BackpressureSimulationTest {
     }
 
     @Test
+    void viewsThatCatchUpAfterALargeTransactionRefuseNoWrite() {
+        simulation.network().setInterceptor(new FrameThrottle(simulation, NANOS_PER_CHANGE / 5));
+        simulation.runFor(Duration.ofSeconds(2));
+        cluster.executeSql(0, "INSERT INTO events SELECT -n FROM generate_series(1, 3000) n");
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(queryLong("SELECT max(lag_ms) FROM lockstep.view_positions")).isGreaterThan(1500);
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(outcomes.elementSet()).containsOnly("committed");
+        assertThat(queryLong("SELECT max(lag_ms) FROM lockstep.view_positions")).isLessThan(500);
+    }
+
+    @Test
+    void overloadAfterAStallIsPaced() {
+        simulation.network().setInterceptor(new FrameThrottle(simulation, NANOS_PER_CHANGE));
+        cluster.executeSql(0, "INSERT INTO events SELECT -n FROM generate_series(1, 400) n");
+        simulation.runFor(Duration.ofSeconds(40));
+
+        assertThat(queryLong("SELECT max(lag_ms) FROM lockstep.view_positions")).isLessThan(1500);
+    }
+
+    @Test
     void bulkLoadWaitsThroughALongStall() {
         simulation
                 .network()

@@ -27,6 +27,9 @@ public final class BacklogMonitor {
     /** Longer than an overloaded dataflow needs for one cut. */
     private static final long MIN_STALL_MILLIS = 750;
 
+    /** After a stall, a dataflow has this many times its lag to catch up, before fewer writes have to help it. */
+    private static final int CATCH_UP_FACTOR = 4;
+
     /**
      * A dataflow that makes no progress for this long has failed rather than fallen behind. A view whose memory is full of
      * unwritten blocks waits for a checkpoint of gigabytes, and a bulk load must not run ahead meanwhile.
@@ -45,6 +48,9 @@ public final class BacklogMonitor {
 
     /** By dataflow id, the first heartbeat that showed its current applied cut. */
     private Map<Long, DataflowHealth.ViewPosition> lastAdvances = Map.of();
+
+    /** By dataflow id, when the lag from a stall must be gone. */
+    private final Map<Long, Long> catchUpDeadlineNanos = new HashMap<>();
 
     private ViewBacklog backlog = ViewBacklog.EMPTY;
 
@@ -85,10 +91,11 @@ public final class BacklogMonitor {
             if (lagMillis >= MIN_REPORTED_LAG_MILLIS && stallMillis < MAX_REPORTED_STALL_MILLIS) {
                 boolean hasFanOut = flatJoins.hasFlatJoin(dataflow);
                 entries.add(new ViewBacklog.Entry(
-                        dataflow.id(), position.appliedCut(), lagMillis, stallMillis >= MIN_STALL_MILLIS, hasFanOut));
+                        dataflow.id(), position.appliedCut(), lagMillis, isDelayedByStall(dataflow.id(), lagMillis, stallMillis), hasFanOut));
             }
         }
         lastAdvances = advances;
+        catchUpDeadlineNanos.keySet().retainAll(advances.keySet());
         uncommitted.setViewLag(MILLISECONDS.toNanos(
                 entries.stream().mapToLong(ViewBacklog.Entry::lagMillis).max().orElse(0)));
         backlog = new ViewBacklog(
@@ -100,6 +107,20 @@ public final class BacklogMonitor {
                 fanOuts.getConsumedCuts(),
                 farBehindIds,
                 activeRetainedCut);
+    }
+
+    /** Only a dataflow that had kept up gets a new deadline, so repeated stalls cannot hide an overload. */
+    private boolean isDelayedByStall(long dataflowId, long lagMillis, long stallMillis) {
+        long nowNanos = uncommitted.loop().nowNanos();
+        boolean isStalled = stallMillis >= MIN_STALL_MILLIS;
+        if (isStalled && lagMillis - stallMillis < MIN_STALL_MILLIS) {
+            // The stall may continue until the next measurement.
+            catchUpDeadlineNanos.put(
+                    dataflowId, nowNanos + CATCH_UP_FACTOR * MILLISECONDS.toNanos(lagMillis + MIN_STALL_MILLIS));
+        }
+        return isStalled
+                || CATCH_UP_FACTOR * MILLISECONDS.toNanos(lagMillis)
+                        < catchUpDeadlineNanos.getOrDefault(dataflowId, nowNanos) - nowNanos;
     }
 
     /** The recovery of a projector usually ends the lag of a dataflow that waits for it, so that needs a longer lag to count. */
