@@ -272,8 +272,13 @@ final class PageScanner {
                 ? maxBatchSize
                 : Math.min(maxBatchSize, LongMath.saturatedAdd(remainingOffset, remainingLimit));
         if (source != null) {
-            boolean hasMore = batch.fillFrom(program, source, Math.clamp(entryLimit - entryCount, 1, (int) targetSize));
+            boolean hasMore = batch.fillFrom(program, source, Math.clamp(entryLimit - entryCount, 1, (int) targetSize), this::isOutOfWork);
             entryCount += batch.size();
+            if (meter != null && isOutOfWork()) {
+                // The next page would compute the same batch again, so this one gets a budget to write it, and then ends.
+                unitLimit = meter.getTotalUnits() + WorkMeter.BUDGET_UNITS;
+                entryLimit = entryCount;
+            }
             return hasMore;
         }
         cursor.releaseRows();
@@ -302,11 +307,14 @@ final class PageScanner {
 
     /** Returns false if the expressions of the earlier rows have used up the page's work. */
     private boolean tryStartRow() {
-        if (meter == null) {
-            return true;
+        if (meter != null) {
+            meter.startStep();
         }
-        meter.startStep();
-        return meter.getTotalUnits() < unitLimit;
+        return !isOutOfWork();
+    }
+
+    private boolean isOutOfWork() {
+        return meter != null && meter.getTotalUnits() >= unitLimit;
     }
 
     /** Returns false if the page is full. {@link #remainingOffset} is then the number of copies already consumed. */

@@ -1,5 +1,6 @@
 package io.lockstep.view.read;
 
+import java.util.function.BooleanSupplier;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.RowCodec;
 import io.lockstep.view.read.ReadProgram.Field;
@@ -104,8 +105,8 @@ final class RowBatch {
         add(cursor.getKeyStart(), cursor.getRowStart(), cursor.getRowEnd(), weight);
     }
 
-    /** Replaces the batch by up to {@code maxSize} rows of {@code source}. Returns false if there are no more. */
-    boolean fillFrom(ReadProgram program, EntrySource source, long maxSize) {
+    /** Replaces the batch by up to {@code maxSize} rows of {@code source}, and by fewer once {@code isOutOfWork}. Returns false if there are no more. */
+    boolean fillFrom(ReadProgram program, EntrySource source, long maxSize, BooleanSupplier isOutOfWork) {
         List<IndexEntry> entries = new ArrayList<>(CAPACITY);
         long maxWorkBytes = access.getWorkBytes() - source.getSeekWorkBytes() + MAX_SPINE_BYTES;
         long byteCount = 0;
@@ -119,7 +120,8 @@ final class RowBatch {
         } while (entry != null
                 && entries.size() < maxSize
                 && byteCount <= MAX_SPINE_BYTES
-                && access.getWorkBytes() - source.getSeekWorkBytes() <= maxWorkBytes);
+                && access.getWorkBytes() - source.getSeekWorkBytes() <= maxWorkBytes
+                && !isOutOfWork.getAsBoolean());
         load(program, entries);
         return entry != null;
     }
