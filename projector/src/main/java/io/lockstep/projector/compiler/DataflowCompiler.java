@@ -126,7 +126,10 @@ public final class DataflowCompiler {
                 resources.context(), resources.state(), inputSink -> input.create(resources, inputSink), sink);
     }
 
-    private Encoder encodeSpine(Fragment input) {
+    private Encoder encodeSpine(Fragment rows) {
+        boolean isFilteredByLookups =
+                layout.aggregation() == null && !layout.filter().equals(Expressions.TRUE);
+        Fragment input = isFilteredByLookups ? builder.dropUnchangedRows(rows) : rows;
         ToIntFunction<PackedRow> viewPartition = routeByColumn(layout.keys().isEmpty() ? 0 : getPartitionColumn());
         return (resources, sink) -> new SpineEncoder(
                 resources.context(),

@@ -12,6 +12,7 @@ import io.lockstep.projector.operator.Projection;
 import io.lockstep.projector.operator.RankOperator;
 import io.lockstep.projector.operator.SingleRowOperator;
 import io.lockstep.projector.operator.TopKOperator;
+import io.lockstep.projector.operator.UnchangedRowFilter;
 import io.lockstep.projector.operator.UnionOperator;
 import io.lockstep.projector.operator.UnnestOperator;
 import io.lockstep.projector.operator.UpdatePairingOperator;
@@ -126,6 +127,14 @@ final class FragmentBuilder {
                 input.partitionColumns(),
                 resources -> new UpdatePairingOperator(
                         resources.context(), input.createOperator(resources), emitsInsertionFirst));
+    }
+
+    Fragment dropUnchangedRows(Fragment input) {
+        return new Fragment(
+                input.depth(),
+                input.types(),
+                input.partitionColumns(),
+                resources -> new UnchangedRowFilter(resources.context(), input.createOperator(resources)));
     }
 
     Fragment union(List<Fragment> inputs) {

@@ -1,11 +1,11 @@
 package io.lockstep.projector.state;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.StateReader;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 

@@ -11,8 +11,12 @@ import io.lockstep.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares indexes that are sorted, filtered or aggregated by joined columns with their queries, while groups grow and shrink. */
 class JoinedColumnLayoutSimulationTest {
@@ -175,6 +179,45 @@ class JoinedColumnLayoutSimulationTest {
                 .isEqualTo("101,0,6000");
         assertThat(IntStream.range(0, 3).mapToLong(throttle::getChangeCount).sum())
                 .isBetween(1L, 100L);
+    }
+
+    @Test
+    void repricingRewritesOnlyTheRowsOfALargeKeyWhoseFilterChanges() {
+        startCluster(1, 1, 1024, TuningConfig.DEFAULT);
+        session.execute("INSERT INTO products VALUES (1, 1, 900, 'x')");
+        session.execute("INSERT INTO orders SELECT i, 1, 1, i FROM generate_series(1, 1000) i");
+        String query = "SELECT o.seller, p.price, o.quantity, o.id" + ORDERS + " WHERE p.price > o.quantity";
+        createView("drops", new View(FILTERED, query, "a", "id"));
+        simulation.runFor(Duration.ofSeconds(15));
+        var throttle = new FrameThrottle(simulation, /* nanosPerChange= */ 0);
+        simulation.network().setInterceptor(throttle);
+
+        session.execute("UPDATE products SET price = 890");
+
+        assertThat(session.execute("SELECT count(*), max(b) FROM drops")).isEqualTo("889,890");
+        assertThat(IntStream.range(0, 3)
+                        .mapToLong(throttle::getChangeCount)
+                        .max()
+                        .orElseThrow())
+                .as("ten rows and the lookup")
+                .isEqualTo(11);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 100})
+    @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void pageAdvancesAlthoughItsGroupsUseUpItsWorkBudget(int groupSize) {
+        startCluster(1, 1, ClusterSettings.AUTOMATIC, TuningConfig.DEFAULT);
+        session.execute("INSERT INTO products VALUES (1, 1, 5, 'x')");
+        session.execute(
+                "INSERT INTO orders SELECT i, 1, 1, 1, '', i / %d FROM generate_series(1, 600) i".formatted(groupSize));
+        String query =
+                "SELECT o.seller, jsonb_agg(jsonb_build_object('a', p.label, 'b', p.price) ORDER BY o.id), 0, o.bucket"
+                        + ORDERS + " GROUP BY 1, 4";
+        createView("documents", new View(AGGREGATED, query, "a", "id"));
+
+        assertThat(session.execute("SELECT * FROM documents WHERE a = 1 ORDER BY id"))
+                .isEqualTo(session.execute(query + " ORDER BY 4"));
     }
 
     @Test

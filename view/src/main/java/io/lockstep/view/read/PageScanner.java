@@ -272,10 +272,12 @@ final class PageScanner {
                 ? maxBatchSize
                 : Math.min(maxBatchSize, LongMath.saturatedAdd(remainingOffset, remainingLimit));
         if (source != null) {
-            boolean hasMore = batch.fillFrom(program, source, Math.clamp(entryLimit - entryCount, 1, (int) targetSize), this::isOutOfWork);
+            boolean hasMore = batch.fillFrom(
+                    program, source, Math.clamp(entryLimit - entryCount, 1, (int) targetSize), this::isOutOfWork);
             entryCount += batch.size();
             if (meter != null && isOutOfWork()) {
-                // The next page would compute the same batch again, so this one gets a budget to write it, and then ends.
+                // The next page would compute the same batch again, so this one gets a budget to write it, and then
+                // ends.
                 unitLimit = meter.getTotalUnits() + WorkMeter.BUDGET_UNITS;
                 entryLimit = entryCount;
             }

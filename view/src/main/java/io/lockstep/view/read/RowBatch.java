@@ -1,6 +1,5 @@
 package io.lockstep.view.read;
 
-import java.util.function.BooleanSupplier;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.RowCodec;
 import io.lockstep.view.read.ReadProgram.Field;
@@ -9,6 +8,7 @@ import io.lockstep.view.table.RowCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -91,7 +91,11 @@ public final class BacklogMonitor {
             if (lagMillis >= MIN_REPORTED_LAG_MILLIS && stallMillis < MAX_REPORTED_STALL_MILLIS) {
                 boolean hasFanOut = flatJoins.hasFlatJoin(dataflow);
                 entries.add(new ViewBacklog.Entry(
-                        dataflow.id(), position.appliedCut(), lagMillis, isDelayedByStall(dataflow.id(), lagMillis, stallMillis), hasFanOut));
+                        dataflow.id(),
+                        position.appliedCut(),
+                        lagMillis,
+                        isDelayedByStall(dataflow.id(), lagMillis, stallMillis),
+                        hasFanOut));
             }
         }
         lastAdvances = advances;
