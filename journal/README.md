@@ -77,7 +77,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Projectors move only with the nodes](design/projector-moves.md)
 - [Automatic partition counts](design/partition-counts.md)
 - [Reading projector state ahead](design/projector-read-ahead.md)
-- [State that several indexes repeat](design/shared-state.md): measured, not built
+- [State that several indexes repeat](design/shared-state.md)
 - [View layout](design/view-layout.md): its block format is **superseded** by [editing in place](design/view-in-place.md)
 - [View reads and writes in memory](design/view-hot-paths.md): its block format is **superseded** by [editing in place](design/view-in-place.md)
 - [Editing view blocks in place, and encoded heads](design/view-in-place.md)

@@ -63,6 +63,11 @@ final class DataflowAudit {
     }
 
     void computeExpectedDigests(ReferenceRun reference, Runnable onDone, Consumer<SqlError> onError) {
+        if (definition.isShared()) {
+            // It has no rows of its own. Those of its table are compared through its users.
+            onDone.run();
+            return;
+        }
         query = reference.addQuery(
                 new ReferencePlan.Query(definition, bucketCount, List.of()),
                 result -> expected.addEncoded(result.digests()),

@@ -39,7 +39,15 @@ final class MismatchHandler {
         DataflowMap dataflows = context.cluster().metadata().dataflows();
         handledDataflowIds.retainAll(dataflows.keySet());
         Dataflow dataflow = dataflows.get(report.dataflowId());
-        if (dataflow == null || dataflow.state() != Dataflow.State.ACTIVE || !handledDataflowIds.add(dataflow.id())) {
+        if (dataflow != null && dataflow.definition().isShared()) {
+            dataflows.listUsers(dataflow).forEach(user -> handleMismatch(user, report));
+        } else if (dataflow != null) {
+            handleMismatch(dataflow, report);
+        }
+    }
+
+    private void handleMismatch(Dataflow dataflow, AuditMessage.ReportMismatch report) {
+        if (dataflow.state() != Dataflow.State.ACTIVE || !handledDataflowIds.add(dataflow.id())) {
             return;
         }
         DataflowDefinition definition = dataflow.definition();

@@ -13,6 +13,7 @@ import io.lockstep.sql.catalog.CatalogObject;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,8 +85,17 @@ final class RelationAudit {
         skippingDataflows = readable.stream()
                 .filter(dataflow -> AuditCutChoice.skipsCut(dataflow, cut))
                 .toList();
-        long digestBytes = shared.digestBytes() / Math.max(1, readable.size());
-        dataflows = readable.stream()
+        // A shared table counts as an index without rows, so that its storage is verified. The row count comes from the
+        // last.
+        List<Dataflow> audited = Stream.concat(
+                        readable.stream()
+                                .flatMap(user -> metadata.dataflows().listUsedBy(user).stream())
+                                .distinct()
+                                .filter(table -> table.isReadableAt(cut.number())),
+                        readable.stream())
+                .toList();
+        long digestBytes = shared.digestBytes() / Math.max(1, audited.size());
+        dataflows = audited.stream()
                 .filter(dataflow -> !AuditCutChoice.skipsCut(dataflow, cut))
                 .map(dataflow -> new DataflowAudit(context, dataflow, cut, shared.workers(), digestBytes))
                 .toList();

@@ -102,7 +102,10 @@ final class ReplicaSet {
 
     private ViewReplica createReplica(PartitionKey key, Dataflow dataflow) {
         return new ViewReplica(
-                context.withRequestStep(() -> requestStep.accept(key)), dataflow.definition(), key.partition());
+                context.withRequestStep(() -> requestStep.accept(key)),
+                dataflow.definition(),
+                key.partition(),
+                replicas::get);
     }
 
     private Map<PartitionKey, Dataflow> listPlacedPartitions() {

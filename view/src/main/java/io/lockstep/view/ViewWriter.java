@@ -19,6 +19,7 @@ import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.WriteStage;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.sql.SqlError;
 import io.lockstep.view.durability.CheckpointTransfer;
 import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.CacheAllowance;
@@ -154,6 +155,8 @@ final class ViewWriter {
         for (ViewReplica replica : replicaSet.getReplicas().values()) {
             ReplicaWriter writer = replica.findWriter();
             if (writer != null && writer.getTables().equals(tables)) {
+                // A reader cannot tell which of the tables that it has joined is damaged.
+                replica.listSharedReplicas().forEach(shared -> shared.onCorruption(cause));
                 replica.onCorruption(cause);
             }
         }
@@ -217,7 +220,7 @@ final class ViewWriter {
             ReplicaWriter writer = replica.findWriter();
             if (writer != null) {
                 running.add(writer);
-                initializedWriterCount += writer.getTables().getPublishedCut() == ReplicaProgress.NO_CUT ? 0 : 1;
+                initializedWriterCount += writer.getTables().getAppliedCut() == ReplicaProgress.NO_CUT ? 0 : 1;
             }
         }
         if (!running.equals(writers)) {
@@ -281,8 +284,11 @@ final class ViewWriter {
             case ViewMessage.PinCuts pins -> history.onPinCuts(sender, pins, loop.nowNanos());
             case ViewMessage.Quarantine(ReplicaId id) -> {
                 findRunningReplica(new PartitionKey(id.dataflowId(), id.partition()))
-                        .ifPresent(
-                                replica -> replica.quarantine(ReplicaFailures.create("the audit found a difference")));
+                        .ifPresent(replica -> {
+                            SqlError reason = ReplicaFailures.create("the audit found a difference");
+                            replica.listSharedReplicas().forEach(shared -> shared.quarantine(reason));
+                            replica.quarantine(reason);
+                        });
                 responder.accept(new ViewMessage.Acknowledged());
             }
             case ViewMessage.VerifyStorage(ReplicaId id, var phase, long position) ->

@@ -111,7 +111,7 @@ public final class ControllerLeader {
         }
         nodes = new NodeTracker(uncommitted.metadata(), network.getPeerHealth());
         leases = new LeaseTracker(uncommitted, nodes);
-        DataflowHealth health = new DataflowHealth(nodes);
+        DataflowHealth health = new DataflowHealth(uncommitted.metadata(), nodes);
         fanOutMonitor = new FanOutMonitor(uncommitted, nodes, health);
         backlogMonitor = new BacklogMonitor(uncommitted, committed.cuts(), health, fanOutMonitor);
         cutMerger = new CutMerger(uncommitted, committed.cuts(), health, fanOutMonitor);

@@ -270,7 +270,10 @@ public final class SystemViews {
         return status.replicas().stream().flatMap(replica -> {
             ReplicaProgress progress = replica.progress();
             Dataflow dataflow = metadata.dataflows().get(progress.dataflowId());
-            if (progress.role() != Role.VIEW || dataflow == null || dataflow.state() != Dataflow.State.ACTIVE) {
+            if (progress.role() != Role.VIEW
+                    || dataflow == null
+                    || dataflow.state() != Dataflow.State.ACTIVE
+                    || !dataflow.definition().maintainsIndex()) {
                 return Stream.empty();
             }
             String name = getRelationName(metadata, dataflow);
@@ -291,8 +294,10 @@ public final class SystemViews {
         ImmutableListMultimap<Long, ClusterStatus.Replica> replicas =
                 Multimaps.index(status.replicas(), replica -> replica.progress().dataflowId());
         return metadata.dataflows().values().stream()
-                .filter(dataflow -> !dataflow.definition().isChangeFeed())
+                .filter(dataflow -> dataflow.definition().maintainsIndex())
                 .map(dataflow -> {
+                    List<ClusterStatus.Replica> withShared = new ArrayList<>(replicas.get(dataflow.id()));
+                    dataflow.definition().listSharedIds().forEach(id -> withShared.addAll(replicas.get(id)));
                     Collection<ReplicaProgress> leadingReplicas = replicas.get(dataflow.id()).stream()
                             .map(ClusterStatus.Replica::progress)
                             .filter(progress -> progress.role() == Role.PROJECTOR)
@@ -311,8 +316,8 @@ public final class SystemViews {
                             leadingReplicas.stream()
                                     .mapToLong(ReplicaProgress::rowsTotal)
                                     .sum(),
-                            describeFailure(replicas.get(dataflow.id())),
-                            describeReadError(dataflow, replicas.get(dataflow.id())),
+                            describeFailure(withShared),
+                            describeReadError(dataflow, withShared),
                             replicas.get(dataflow.id()).stream()
                                     .mapToLong(replica -> replica.progress().readCost())
                                     .sum());
@@ -325,7 +330,7 @@ public final class SystemViews {
             Dataflow dataflow = metadata.dataflows().get(progress.dataflowId());
             if (dataflow == null
                     || dataflow.state() != Dataflow.State.BUILDING
-                    || dataflow.definition().isChangeFeed()) {
+                    || !dataflow.definition().maintainsIndex()) {
                 return Stream.empty();
             }
             boolean isDone = progress.appliedCut() != ReplicaProgress.NO_CUT;

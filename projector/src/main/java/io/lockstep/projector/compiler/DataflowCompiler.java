@@ -72,6 +72,9 @@ public final class DataflowCompiler {
         Map<List<Integer>, List<Integer>> lookupsByReferenceColumns = new LinkedHashMap<>();
         for (int index = 0; index < layout.lookups().size(); index++) {
             IndexLayout.Lookup lookup = layout.lookups().get(index);
+            if (lookup.source() != null) {
+                continue;
+            }
             if (lookup.distribution() == IndexLayout.Distribution.REFERENCED) {
                 lookupsByReferenceColumns
                         .computeIfAbsent(lookup.referenceColumns(), _ -> new ArrayList<>())

@@ -19,7 +19,7 @@ public final class AuditPlacement {
     public static List<Integer> listRelationIds(ClusterMetadata metadata) {
         return metadata.dataflows().values().stream()
                 .filter(dataflow -> dataflow.state() == Dataflow.State.ACTIVE
-                        && !dataflow.definition().isChangeFeed())
+                        && dataflow.definition().maintainsIndex())
                 .map(dataflow -> dataflow.definition().relationId())
                 .distinct()
                 .sorted()

@@ -1,13 +1,16 @@
 package io.lockstep.protocol.cluster;
 
 import io.lockstep.protocol.layout.IndexLayout;
+import io.lockstep.protocol.layout.LayoutPrinter;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.SortKey;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The immutable part of a dataflow, which maintains one generation of one index.
+ * The immutable part of a dataflow, which maintains one generation of one index, a change feed, or a lookup table that indexes share.
  *
  * @param id increases with every dataflow, and is the generation that users see
  * @param relationId the indexed view or table; during its first build it is not in the catalog yet
@@ -46,6 +49,9 @@ public record DataflowDefinition(
 
     /** Marks a dataflow without view replicas, whose output a gateway streams to one session. */
     public static final int CHANGE_FEED_INDEX_ID = 0;
+
+    /** The relation of a shared lookup table, which has no rows. Its index id is the negated one of its first user. */
+    public static final int SHARED_RELATION_ID = -1;
 
     private static final long LARGE_STEP_BYTES_PER_ROW = 8;
     private static final int LARGE_FAN_OUTS_PER_BUDGET = 256;
@@ -100,6 +106,57 @@ public record DataflowDefinition(
                 layout);
     }
 
+    /** Returns the definition of a shared lookup table with {@code sharedLayout}, which starts together with this one. */
+    public DataflowDefinition createSharedLookup(long sharedId, IndexLayout sharedLayout) {
+        return new DataflowDefinition(
+                sharedId,
+                SHARED_RELATION_ID,
+                sharedLayout.lookups().stream()
+                        .map(lookup -> LayoutPrinter.listTables(lookup.plan()))
+                        .collect(Collectors.joining(", ", "the shared lookup from ", "")),
+                -indexId,
+                sharedLayout.spine(),
+                sharedLayout.keys(),
+                /* flat= */ false,
+                startCut,
+                projectorPartitions,
+                viewPartitions,
+                compilerVersion,
+                /* fanOutBudgetRows= */ 0,
+                /* restoreTarget= */ null,
+                sharedLayout);
+    }
+
+    public DataflowDefinition withLayout(IndexLayout newLayout) {
+        return new DataflowDefinition(
+                id,
+                relationId,
+                relationName,
+                indexId,
+                plan,
+                keys,
+                flat,
+                startCut,
+                projectorPartitions,
+                viewPartitions,
+                compilerVersion,
+                fanOutBudgetRows,
+                restoreTarget,
+                newLayout);
+    }
+
+    /** Returns the shared dataflows whose tables the reads of this one join. */
+    public List<Long> listSharedIds() {
+        return layout == null || layout.lookups().isEmpty() || restoreTarget != null
+                ? List.of()
+                : layout.lookups().stream()
+                        .map(IndexLayout.Lookup::source)
+                        .filter(Objects::nonNull)
+                        .map(IndexLayout.SharedSource::dataflowId)
+                        .distinct()
+                        .toList();
+    }
+
     /** Returns whether release 0.3.0 started the dataflow, which then continues only until it meets a long value. */
     public boolean hasInlineLongValues() {
         return compilerVersion < 3;
@@ -144,6 +201,15 @@ public record DataflowDefinition(
     /** Returns the size from which replicas report a cut's changes in {@link FanOutProgress}. */
     public long getLargeStepBytes() {
         return fanOutBudgetRows == 0 ? Long.MAX_VALUE : LARGE_STEP_BYTES_PER_ROW * fanOutBudgetRows;
+    }
+
+    public boolean isShared() {
+        return relationId == SHARED_RELATION_ID && restoreTarget == null;
+    }
+
+    /** Returns false for change feeds and shared lookup tables, which are not in the catalog. */
+    public boolean maintainsIndex() {
+        return indexId > CHANGE_FEED_INDEX_ID;
     }
 
     public boolean isChangeFeed() {

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ForwardingMap;
+import com.google.common.collect.Lists;
 import io.lockstep.runtime.codec.EncodedAs;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -26,8 +28,20 @@ public final class DataflowMap extends ForwardingMap<Long, Dataflow> implements 
         }
     }
 
+    private record UseKey(long sharedId, long userId) {
+        static final Comparator<UseKey> ORDER =
+                Comparator.comparingLong(UseKey::sharedId).thenComparingLong(UseKey::userId);
+
+        static List<UseKey> listKeys(Dataflow user) {
+            return Lists.transform(user.definition().listSharedIds(), sharedId -> new UseKey(sharedId, user.id()));
+        }
+    }
+
     private final TreePMap<Long, Dataflow> byId;
     private final TreePSet<RelationKey> relationKeys;
+
+    /** The pairs of a shared dataflow and a user. */
+    private final TreePSet<UseKey> useKeys;
 
     /** Built on first use. Every replica looks itself up at every cut, which a tree would make a tenth of its idle cost. */
     private final Supplier<Long2ObjectMap<Dataflow>> hashIndex =
@@ -44,24 +58,36 @@ public final class DataflowMap extends ForwardingMap<Long, Dataflow> implements 
                 TreePMap.from(dataflows),
                 TreePSet.from(
                         RelationKey.ORDER,
-                        dataflows.values().stream().map(RelationKey::new).toList()));
+                        dataflows.values().stream().map(RelationKey::new).toList()),
+                TreePSet.from(
+                        UseKey.ORDER,
+                        dataflows.values().stream()
+                                .flatMap(user -> UseKey.listKeys(user).stream())
+                                .toList()));
     }
 
-    private DataflowMap(TreePMap<Long, Dataflow> byId, TreePSet<RelationKey> relationKeys) {
+    private DataflowMap(TreePMap<Long, Dataflow> byId, TreePSet<RelationKey> relationKeys, TreePSet<UseKey> useKeys) {
+        this.useKeys = useKeys;
         this.byId = byId;
         this.relationKeys = relationKeys;
     }
 
     /** Adds {@code dataflow}, or replaces the one with its id. */
     public DataflowMap plus(Dataflow dataflow) {
-        return new DataflowMap(byId.plus(dataflow.id(), dataflow), relationKeys.plus(new RelationKey(dataflow)));
+        return new DataflowMap(
+                byId.plus(dataflow.id(), dataflow),
+                relationKeys.plus(new RelationKey(dataflow)),
+                useKeys.plusAll(UseKey.listKeys(dataflow)));
     }
 
     public DataflowMap minus(long dataflowId) {
         Dataflow dataflow = byId.get(dataflowId);
         return dataflow == null
                 ? this
-                : new DataflowMap(byId.minus(dataflowId), relationKeys.minus(new RelationKey(dataflow)));
+                : new DataflowMap(
+                        byId.minus(dataflowId),
+                        relationKeys.minus(new RelationKey(dataflow)),
+                        useKeys.minusAll(UseKey.listKeys(dataflow)));
     }
 
     /** Like {@link #get}, for callers that visit all their dataflows. */
@@ -74,6 +100,28 @@ public final class DataflowMap extends ForwardingMap<Long, Dataflow> implements 
     public List<Dataflow> listByRelation(int relationId) {
         return relationKeys.subSet(new RelationKey(relationId, 0), new RelationKey(relationId, Long.MAX_VALUE)).stream()
                 .map(key -> requireNonNull(byId.get(key.dataflowId())))
+                .toList();
+    }
+
+    /** Returns the dataflows of shared lookup tables, in every state. */
+    public List<Dataflow> listShared() {
+        return listByRelation(DataflowDefinition.SHARED_RELATION_ID).stream()
+                .filter(dataflow -> dataflow.definition().isShared())
+                .toList();
+    }
+
+    /** Returns the shared dataflows whose tables {@code user} joins. Those of a retired user may have been removed. */
+    public List<Dataflow> listUsedBy(Dataflow user) {
+        return user.definition().listSharedIds().stream()
+                .map(byId::get)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Returns the dataflows that join the table of {@code shared}, in every state. */
+    public List<Dataflow> listUsers(Dataflow shared) {
+        return useKeys.subSet(new UseKey(shared.id(), 0), new UseKey(shared.id(), Long.MAX_VALUE)).stream()
+                .map(key -> requireNonNull(byId.get(key.userId())))
                 .toList();
     }
 

@@ -49,6 +49,9 @@ public record ChecksumTerm(
         terms.add(findTerm(layout.spine(), ChangeFormat.SPINE_CHANNEL, 0, leadingColumn));
         for (int index = 0; index < layout.lookups().size(); index++) {
             IndexLayout.Lookup lookup = layout.lookups().get(index);
+            if (lookup.source() != null) {
+                continue;
+            }
             int partitionColumn = switch (lookup.distribution()) {
                 case REPLICATED -> ALL_PARTITIONS;
                 case CO_PARTITIONED -> lookup.referenceColumns().indexOf(leadingColumn);

@@ -7,8 +7,12 @@ import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,9 +57,18 @@ public record IndexLayout(
      * @param referenceColumns the columns of the combined row that must equal the key, all from the spine or all from
      *     one earlier lookup; a null matches nothing
      * @param isInner whether a spine row without a match is skipped; otherwise its value columns are null
+     * @param source set if another dataflow computes and stores the rows, for this and other indexes
      */
     public record Lookup(
-            Plan.Project plan, List<Integer> referenceColumns, boolean isInner, Distribution distribution) {
+            Plan.Project plan,
+            List<Integer> referenceColumns,
+            boolean isInner,
+            Distribution distribution,
+            @Nullable SharedSource source) {
+        public Lookup(Plan.Project plan, List<Integer> referenceColumns, boolean isInner, Distribution distribution) {
+            this(plan, referenceColumns, isInner, distribution, null);
+        }
+
         Lookup remapReferences(IntUnaryOperator mapper) {
             return new Lookup(
                     plan, referenceColumns.stream().map(mapper::applyAsInt).toList(), isInner, distribution);
@@ -65,6 +78,9 @@ public record IndexLayout(
             return plan.expressions().size() - referenceColumns.size();
         }
     }
+
+    /** The lookup {@code member} of the dataflow {@code dataflowId}, and the index of each value column among its values. */
+    public record SharedSource(long dataflowId, int member, List<Integer> valueColumns) {}
 
     /**
      * Returns the layout for a new index on the output columns {@code keys} of {@code query}, which its dataflow stores.
@@ -117,6 +133,29 @@ public record IndexLayout(
     /** Returns whether the stored keys of the spine's rows are the keys of the view's rows. */
     public boolean storesViewRows() {
         return grouping == null && aggregation == null;
+    }
+
+    /** Returns the lookups of each table: those with the same reference columns. A table follows those that it depends on. */
+    public List<List<Integer>> groupLookups() {
+        return List.copyOf(IntStream.range(0, lookups.size())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        index -> lookups.get(index).referenceColumns(), LinkedHashMap::new, Collectors.toList()))
+                .values());
+    }
+
+    /** Returns this layout with one of {@code sources} for each of {@code lookupIndexes}, which are a whole table. */
+    public IndexLayout withSharedSources(List<Integer> lookupIndexes, List<SharedSource> sources) {
+        List<Lookup> updated = new ArrayList<>(lookups);
+        for (int i = 0; i < sources.size(); i++) {
+            Lookup lookup = lookups.get(lookupIndexes.get(i));
+            updated.set(
+                    lookupIndexes.get(i),
+                    new Lookup(
+                            lookup.plan, lookup.referenceColumns, lookup.isInner, lookup.distribution, sources.get(i)));
+        }
+        return new IndexLayout(
+                spine, keys, List.copyOf(updated), outputs, filter, referencingRows, grouping, aggregation);
     }
 
     public Plan.Project getReferencingRows() {

@@ -22,8 +22,8 @@ public final class LayoutPrinter {
             IndexLayout.Lookup lookup = layout.lookups().get(i);
             String distribution =
                     lookup.distribution().name().toLowerCase(Locale.ROOT).replace('_', '-');
-            lines.add("Lookup columns (from " + listTables(lookup.plan()) + "; " + distribution + "): "
-                    + listColumns(layout, i, columnNames));
+            lines.add("Lookup columns (from " + listTables(lookup.plan()) + "; " + distribution
+                    + (lookup.source() == null ? "" : "; shared") + "): " + listColumns(layout, i, columnNames));
         }
         Grouping grouping = layout.grouping();
         if (grouping != null && !grouping.joinedKeys().isEmpty()) {
@@ -40,7 +40,7 @@ public final class LayoutPrinter {
         return lines;
     }
 
-    private static String listTables(Plan plan) {
+    public static String listTables(Plan plan) {
         return Plans.getScans(plan).stream().map(Plan.Scan::name).distinct().collect(Collectors.joining(", "));
     }
 

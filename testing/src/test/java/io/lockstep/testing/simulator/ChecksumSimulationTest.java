@@ -144,6 +144,32 @@ class ChecksumSimulationTest {
         assertRepaired();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairsEveryViewOfASharedTable(boolean isWrongOnAllReplicas) {
+        for (String name : List.of("first", "second", "third", "fourth")) {
+            executeSql("CREATE MATERIALIZED VIEW " + name
+                    + " AS SELECT o.product_id, o.id, p.price FROM orders o JOIN products p ON p.id = o.product_id");
+        }
+        executeSql("DROP MATERIALIZED VIEW history, first, second");
+        writeFor(Duration.ofSeconds(15));
+        waitForNextPass();
+        if (isWrongOnAllReplicas) {
+            alterStreamsToProjectors();
+        } else {
+            editFramesTo(1, FrameFault.ALTERED);
+        }
+
+        executeSql("UPDATE products SET price = '" + StoredText.ORIGINAL + "'");
+
+        waitForFinding();
+        writeFor(Duration.ofSeconds(40));
+        for (String name : List.of("third", "fourth")) {
+            assertThat(executeSql("SELECT lockstep.verify('" + name + "')").getFirst())
+                    .contains("\"mismatch_count\": 0");
+        }
+    }
+
     @Test
     void keepsComparingThroughRowsThatItCannotSum() {
         executeSql("CREATE MATERIALIZED VIEW ratios AS SELECT id, note, 10 / (product_id - 9) FROM orders");

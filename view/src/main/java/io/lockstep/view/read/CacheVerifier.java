@@ -62,7 +62,7 @@ public final class CacheVerifier implements AutoCloseable {
 
     private boolean isValueCorrect(CachedKeys cache, byte[] key) {
         long cut = tables.getPublishedCut();
-        access.reset(tables.getBlockSource(), 1);
+        access.reset(1);
         try {
             boolean isEqual = cache.getTable() instanceof LookupTable table
                     ? isLookupValueCorrect(table, (LookupEncoding) cache.getEncoder(), key, cut)

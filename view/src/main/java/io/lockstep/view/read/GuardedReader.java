@@ -39,7 +39,7 @@ final class GuardedReader implements AutoCloseable {
     @Nullable
     Page read(ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
         int initialSize = output.size();
-        access.reset(tables.getBlockSource(), program.memoryPerRowByte);
+        access.reset(program.memoryPerRowByte);
         isTooCostly = false;
         WorkMeter meter = program.isMetered ? WorkMeter.getCurrent() : null;
         long previousLimit = meter == null ? 0 : meter.startBudget();
@@ -106,7 +106,7 @@ final class GuardedReader implements AutoCloseable {
     /** Returns whether what {@code access} has read so far is the state of {@code tables} at {@code cut}. */
     static boolean isValid(BlockAccess access, IndexTables tables, long cut) {
         return !access.hasMissed()
-                && tables.getRetention().contains(cut)
+                && tables.retainsCut(cut)
                 && tables.getAvailability() != IndexTables.Availability.CLOSED;
     }
 }

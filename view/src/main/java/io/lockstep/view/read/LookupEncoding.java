@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.primitives.Ints;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.RowCodec;
 import io.lockstep.view.read.ReadProgram.Field;
@@ -24,10 +25,14 @@ import java.util.stream.Collectors;
 final class LookupEncoding {
 
     /** Programs that encode a table alike share its cache. */
-    private static final Interner<List<ReadProgram.ColumnFormat>> FORMATS = Interners.newWeakInterner();
+    private static final Interner<Format> FORMATS = Interners.newWeakInterner();
 
     /** Field {@code index} of the row of a member of the table. */
     private record Column(int member, int index) {}
+
+    /** All that determines the values. It names no column of the combined row, because several indexes may share the table. */
+    private record Format(
+            List<Column> columns, List<ReadProgram.ColumnFormat> columnFormats, List<Integer> innerMembers) {}
 
     private final Object format;
     private final Column[] columns;
@@ -46,12 +51,18 @@ final class LookupEncoding {
         columns = fields.stream()
                 .map(field -> new Column(requireNonNull(membersBySource.get(field.source())), field.index()))
                 .toArray(Column[]::new);
-        format = FORMATS.intern(columnIndexes.stream().map(columnFormats::get).toList());
         encoders = columnIndexes.stream().map(index -> columnEncoders[index]).toArray(ColumnEncoder[]::new);
         innerMembers = Arrays.stream(probe.joins())
                 .filter(Join::isInner)
                 .mapToInt(Join::member)
+                .sorted()
                 .toArray();
+        format = FORMATS.intern(new Format(
+                List.of(columns),
+                columnIndexes.stream()
+                        .map(index -> columnFormats.get(index).withoutColumnIndex())
+                        .toList(),
+                Ints.asList(innerMembers)));
     }
 
     /** Returns an object that is identical for equal encodings of one table. */

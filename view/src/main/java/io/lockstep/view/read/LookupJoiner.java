@@ -149,7 +149,7 @@ final class LookupJoiner {
     private boolean tryFinishProbe(ReadProgram program, Probe probe, IndexTables tables, long cut, int nullRowOffset) {
         LookupTable table = tables.getLookup(probe.lookupIndex());
         LookupBatch keys = lookups[probe.lookupIndex()];
-        boolean mayOverflow = tables.getOverflow().mayHaveRows();
+        boolean mayOverflow = tables.getLookupOverflow(probe.lookupIndex()).mayHaveRows();
         keys.readSlots(table, cut, prefetcher);
         if (!keys.tryFindRows(table, cut, nullRowOffset)) {
             return false;
@@ -203,7 +203,10 @@ final class LookupJoiner {
             int referenceOffset = batch.rowOffsets[i];
             if (OverflowTable.isReference(access.getBytes(), referenceOffset)) {
                 batch.rowOffsets[i] = access.getSize();
-                if (!access.tryAppendOverflowRow(tables.getOverflow(), referenceOffset, fieldCount)) {
+                if (!access.tryAppendOverflowRow(
+                        source == 0 ? tables.getOverflow() : tables.getLookupOverflow(source - 1),
+                        referenceOffset,
+                        fieldCount)) {
                     return false;
                 }
             }

@@ -390,6 +390,9 @@ final class PageScanner {
     private void checkErrors(IndexTables tables, byte[] from, byte @Nullable [] to, long cut) {
         if (tables.mayHaveErrors()) {
             throwFirstError(tables.getPartitionErrors(), EMPTY, null, cut, false);
+            for (IndexTables shared : tables.listSharedTables()) {
+                throwFirstError(shared.getPartitionErrors(), EMPTY, null, cut, false);
+            }
             throwFirstError(tables.getRangeErrors(), from, to, cut, false);
             checkTruncatedErrors(tables, from, cut);
             checkTruncatedErrors(tables, to, cut);

@@ -17,7 +17,6 @@ import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.RowCodec;
-import io.lockstep.view.table.LookupTable;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,7 +44,11 @@ final class ReadProgram {
             Expression expression,
             ByteKey packedDefault,
             boolean isBinary,
-            @Nullable String timeZoneId) {}
+            @Nullable String timeZoneId) {
+        ColumnFormat withoutColumnIndex() {
+            return new ColumnFormat(Expressions.remapColumns(expression, _ -> 0), packedDefault, isBinary, timeZoneId);
+        }
+    }
 
     /** Field {@code index} of the row of {@code source}. */
     record Field(int source, int index) {}
@@ -162,9 +165,17 @@ final class ReadProgram {
         fieldCountsBySource = new int[sourceCount];
         for (int column : neededColumns.stream().toArray()) {
             Field field = locateColumn(column);
-            fieldCountsBySource[field.source()] = field.index() + 1;
+            fieldCountsBySource[field.source()] = Math.max(fieldCountsBySource[field.source()], field.index() + 1);
         }
-        nullRow = RowCodec.encode(new Object[combinedWidth - layout.spineColumnCount() + 1]);
+        nullRow = RowCodec.encode(
+                new Object
+                        [Math.max(
+                                        combinedWidth - layout.spineColumnCount(),
+                                        Arrays.stream(fieldCountsBySource)
+                                                .skip(1)
+                                                .max()
+                                                .orElse(0))
+                                + 1]);
         segments = compileSegments(outputs);
         maxFieldCopies = countMaxFieldCopies(segments);
         hasComputedColumns = Arrays.stream(segments).anyMatch(segment -> segment.computation() != null);
@@ -288,7 +299,7 @@ final class ReadProgram {
     private Probe[][] compileStages(List<Integer> neededLookups) {
         int[] depthsBySource = new int[sourceCount];
         Map<Integer, List<Probe>> probesByDepth = new TreeMap<>();
-        for (List<Integer> group : LookupTable.groupLookups(layout)) {
+        for (List<Integer> group : layout.groupLookups()) {
             Field[] keyFields = layout.lookups().get(group.getFirst()).referenceColumns().stream()
                     .map(this::locateColumn)
                     .toArray(Field[]::new);
@@ -302,7 +313,7 @@ final class ReadProgram {
                     .filter(neededLookups::contains)
                     .map(index -> new Join(
                             index + 1,
-                            group.indexOf(index),
+                            findMember(group, index),
                             layout.lookups().get(index).isInner()))
                     .toArray(Join[]::new);
             if (joins.length > 0) {
@@ -314,6 +325,11 @@ final class ReadProgram {
         return probesByDepth.values().stream()
                 .map(probes -> probes.toArray(Probe[]::new))
                 .toArray(Probe[][]::new);
+    }
+
+    private int findMember(List<Integer> group, int lookupIndex) {
+        IndexLayout.SharedSource source = layout.lookups().get(lookupIndex).source();
+        return source == null ? group.indexOf(lookupIndex) : source.member();
     }
 
     private static int countMaxFieldCopies(Segment[] segments) {
@@ -416,6 +432,13 @@ final class ReadProgram {
 
     private Field locateColumn(int combinedColumn) {
         int lookupIndex = layout.findLookupOf(combinedColumn);
-        return new Field(lookupIndex + 1, combinedColumn - (lookupIndex < 0 ? 0 : layout.getLookupOffset(lookupIndex)));
+        if (lookupIndex < 0) {
+            return new Field(0, combinedColumn);
+        }
+        int valueColumn = combinedColumn - layout.getLookupOffset(lookupIndex);
+        IndexLayout.SharedSource source = layout.lookups().get(lookupIndex).source();
+        return new Field(
+                lookupIndex + 1,
+                source == null ? valueColumn : source.valueColumns().get(valueColumn));
     }
 }

@@ -19,7 +19,6 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.IndexTables.Availability;
 import io.lockstep.view.table.PartitionKey;
-import io.lockstep.view.table.Retention;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -153,12 +152,11 @@ final class ShapeReader implements LocalViews.LocalRead {
 
     private Resolution chooseCut(
             Dataflow current, IndexTables tables, ReadRequest request, CutPreference preference, long knownCut) {
-        Retention retention = tables.getRetention();
         long newestCut = Math.min(tables.getPublishedCut(), Math.min(knownCut, current.retiredAtCut() - 1));
         MergedCuts merged = current.mergedCuts();
         long cut = request.cut();
         if (!request.isExactCut()) {
-            long oldestCut = Math.max(cut, Math.max(current.activeFromCut(), retention.horizon()));
+            long oldestCut = Math.max(cut, Math.max(current.activeFromCut(), tables.getHorizon()));
             long preferredCut = Math.min(findPreferredCut(preference), newestCut);
             cut = Math.max(merged.roundUp(oldestCut), merged.roundDown(preferredCut));
         } else if (merged.roundUp(cut) != cut) {
@@ -172,7 +170,7 @@ final class ShapeReader implements LocalViews.LocalRead {
                     ? new Unreadable(Reason.RETIRED)
                     : new Behind(tables, cut >= current.retiredAtCut() ? Long.MAX_VALUE : cut);
         }
-        if (!retention.contains(cut)) {
+        if (!tables.retainsCut(cut)) {
             return new Unreadable(Reason.EXPIRED);
         }
         if (program == null) {

@@ -21,11 +21,11 @@ final class ChecksumSampler {
         this.firstEpoch = firstEpoch;
     }
 
-    /** Call it only while the tables hold exactly their published cut. An error row stands for rows that the sum lacks. */
+    /** Call it only while the tables hold exactly their applied cut. An error row stands for rows that the sum lacks. */
     void takeSample() {
         if (!tables.mayHaveErrors()) {
             epoch = firstEpoch + tables.getChecksum().getWideRowCount();
-            cut = tables.getPublishedCut();
+            cut = tables.getAppliedCut();
             sum = tables.getChecksum().getSum();
         }
     }

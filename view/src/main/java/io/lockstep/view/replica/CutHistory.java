@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Decides which cuts the replicas of a node retain, from the recent progress of the cluster and from leased pins. */
@@ -89,7 +90,7 @@ public final class CutHistory {
         for (int i = index >= 0 ? index : -index - 1;
                 i < pinnedCuts.length && pinnedCuts[i] <= tables.getPublishedCut();
                 i++) {
-            if (tables.getRetention().contains(pinnedCuts[i])) {
+            if (tables.retainsCut(pinnedCuts[i])) {
                 return pinnedCuts[i];
             }
         }
@@ -103,11 +104,12 @@ public final class CutHistory {
     /**
      * Returns the task that, on each tick, lets {@code tables} discard the cuts that are neither recent nor pinned. A cut is
      * recent for a fixed time after it was last the newest readable one, so that a reader can pin it even if the replica lags.
+     * {@code newestReadableCut} is that of the slowest index that reads the tables.
      */
-    Runnable createRetentionTask(IndexTables tables) {
+    Runnable createRetentionTask(IndexTables tables, LongSupplier newestReadableCut) {
         ArrayDeque<Long> readableCuts = new ArrayDeque<>();
         return () -> {
-            readableCuts.add(Math.min(tables.getPublishedCut(), recentCuts[0]));
+            readableCuts.add(Math.min(newestReadableCut.getAsLong(), recentCuts[0]));
             long horizon = readableCuts.size() > HISTORY_TICKS ? readableCuts.remove() : 0;
             tables.setRetention(tables.getRetention().advanceTo(Math.min(horizon, heldBackCut), pinnedCuts));
         };

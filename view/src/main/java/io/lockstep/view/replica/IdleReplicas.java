@@ -57,13 +57,13 @@ public final class IdleReplicas {
                 checkedMetadata = metadata;
                 followers = dataflowIds.entrySet().stream()
                         .filter(member -> !metadata.getMergedCuts(member.getValue())
-                                .hasSpanAfter(member.getKey().getPublishedCut()))
+                                .hasSpanAfter(member.getKey().getAppliedCut()))
                         .map(Map.Entry::getKey)
                         .toList();
             }
             long cut = watermark.getCut();
             for (IndexTables tables : followers) {
-                if (cut > tables.getPublishedCut()) {
+                if (cut > tables.getAppliedCut()) {
                     tables.publish(cut);
                 }
             }

@@ -80,7 +80,7 @@ final class ReplicaTasks {
     /** Runs {@code task} unless the replica has closed, and schedules its next step. */
     void runGuarded(Runnable task) {
         context.requestStep().run();
-        if (tables.getAvailability() != IndexTables.Availability.CLOSED) {
+        if (!tables.isClosed()) {
             try {
                 task.run();
             } catch (RuntimeException failure) {

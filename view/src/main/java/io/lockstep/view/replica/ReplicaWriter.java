@@ -1,7 +1,9 @@
 package io.lockstep.view.replica;
 
+import com.google.common.collect.Iterables;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.FanOutProgress;
+import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.protocol.stream.StreamPosition;
@@ -20,6 +22,7 @@ import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.IndexTables.Availability;
 import io.lockstep.view.table.PartitionKey;
 import io.lockstep.view.table.VersionedTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,9 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     private static final int VACUUM_SLICE_BLOCKS = 128;
     /** The most blocks that a step edits, vacuums or requests, in bytes. */
     private static final int SLICE_QUOTA_BYTES = 2 << 20;
+
+    /** One index that has stopped must not make the old versions in a shared table grow without bound. */
+    private static final long MAX_SHARED_LAG_MICROS = 2 * CutHistory.MAX_HOLD_BACK_MICROS;
 
     /** Receives the reasons for which the writer cannot continue. */
     interface Owner {
@@ -66,6 +72,10 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     private final Runnable retentionTask;
     private final Checkpointer checkpointer;
     private final ChecksumSampler checksums;
+
+    /** The tables of the running replicas that share those of this one. */
+    private final List<IndexTables> users = new ArrayList<>();
+
     /** The replica answers no read until it has reached this cut. */
     private long catchUpCut = Long.MAX_VALUE;
 
@@ -111,7 +121,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
                 tables,
                 context.loop().random().nextLong());
         cutSizeLimit = new CutSizeLimit(context, tasks);
-        retentionTask = context.history().createRetentionTask(tables);
+        retentionTask = context.history().createRetentionTask(tables, this::findNewestReadableCut);
         checkpointer = new Checkpointer(
                 context.loop(),
                 context.heap(),
@@ -134,6 +144,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     /** Follows each {@link CutHistory#onTick}. */
     public void onTick() {
+        users.removeIf(IndexTables::isClosed);
         ticksWithoutRetention++;
         ticksWithoutProgress++;
         ticksWithoutChanges = Math.min(ticksWithoutChanges + 1, MIN_IDLE_TICKS);
@@ -148,9 +159,13 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     }
 
     private void sampleChecksum() {
-        if (!hasPendingChanges && nextPosition.part() == 0 && tables.getPublishedCut() >= nextPosition.cut() - 1) {
+        if (!hasPendingChanges && nextPosition.part() == 0 && tables.getAppliedCut() >= nextPosition.cut() - 1) {
             checksums.takeSample();
         }
+    }
+
+    void addUser(IndexTables user) {
+        users.add(user);
     }
 
     FanOutProgress getFanOutProgress() {
@@ -219,8 +234,8 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         boolean isIdle = !hasPendingChanges
                 && !isApplyingBatch()
                 && tables.getAvailability() == Availability.CURRENT
-                && nextPosition.equals(new StreamPosition(tables.getPublishedCut() + 1, 0))
-                && !context.cluster().metadata().getMergedCuts(definition.id()).hasSpanAfter(tables.getPublishedCut());
+                && nextPosition.equals(new StreamPosition(tables.getAppliedCut() + 1, 0))
+                && !context.cluster().metadata().getMergedCuts(definition.id()).hasSpanAfter(tables.getAppliedCut());
         Watermark watermark = isIdle ? input.parkStream() : null;
         if (watermark != null) {
             idlePublication = context.idleReplicas().followWatermark(watermark, definition.id(), tables);
@@ -333,6 +348,20 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         }
     }
 
+    /** An index and its shared tables retain each other's cuts, unless it lags by so much that it refuses most reads. */
+    private long findNewestReadableCut() {
+        long cut = tables.getAppliedCut();
+        for (IndexTables reader : Iterables.concat(List.of(tables), users)) {
+            long readerCut = reader.getPublishedCut();
+            if (readerCut < cut
+                    && readerCut != ReplicaProgress.NO_CUT
+                    && context.cluster().computeLagMicros(readerCut) <= MAX_SHARED_LAG_MICROS) {
+                cut = readerCut;
+            }
+        }
+        return cut;
+    }
+
     private List<Frame> takeFrames(long maxBytes) {
         List<Frame> frames = input.takeFrames(maxBytes);
         for (Frame frame : frames) {
@@ -397,7 +426,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
             input.releaseTakenFrames();
         }
         long completeCut = findCompleteCut();
-        if (!hasPendingChanges && completeCut >= origin.startCut().number() && completeCut > tables.getPublishedCut()) {
+        if (!hasPendingChanges && completeCut >= origin.startCut().number() && completeCut > tables.getAppliedCut()) {
             tables.publish(completeCut);
             sampleChecksum();
             ticksWithoutProgress = 0;

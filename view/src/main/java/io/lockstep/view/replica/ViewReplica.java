@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -34,11 +35,15 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,8 +52,9 @@ import org.slf4j.LoggerFactory;
  * The life cycle of one replica. Its state can be recomputed, so whatever cannot be trusted is discarded.
  *
  * <pre>
- * RECOVER  read the checkpoint, then RUN
- * RUN      a {@link ReplicaWriter} applies frames; COPY if they are no longer retained, DISCARD on corruption
+ * RECOVER  once the replicas of its shared tables RUN, read the checkpoint, then RUN
+ * RUN      a {@link ReplicaWriter} applies frames; COPY if they are no longer retained, DISCARD on corruption,
+ *          RECOVER if a shared table closes
  * DISCARD  delete the stored state, then COPY
  * COPY     download a sibling's checkpoint, with backoff after failures, then RECOVER; meanwhile the controller sees a failure
  * RESTORE  from COPY, if the controller has started a restore source: RUN from its start cut, with an empty store
@@ -85,11 +91,14 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         REMOVED
     }
 
-    private record LoadedState(DataflowDefinition origin, Checkpoint checkpoint, IndexTables tables) {}
+    private record LoadedState(
+            DataflowDefinition origin, Checkpoint checkpoint, IndexTables tables, List<ReplicaWriter> sharedWriters) {}
 
     private final ReplicaContext context;
     private final DataflowDefinition definition;
     private final PartitionKey key;
+    private final List<PartitionKey> sharedKeys;
+    private final Function<PartitionKey, @Nullable ViewReplica> localReplicas;
 
     private final ReplicaStore store;
     private State state = State.RECOVER;
@@ -113,7 +122,15 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     private @Nullable StreamPosition transferredPosition;
     private int transferCount;
 
-    public ViewReplica(ReplicaContext context, DataflowDefinition definition, int partition) {
+    public ViewReplica(
+            ReplicaContext context,
+            DataflowDefinition definition,
+            int partition,
+            Function<PartitionKey, @Nullable ViewReplica> localReplicas) {
+        this.localReplicas = localReplicas;
+        sharedKeys = definition.listSharedIds().stream()
+                .map(id -> new PartitionKey(id, partition))
+                .toList();
         this.context = context;
         this.definition = definition;
         key = new PartitionKey(definition.id(), partition);
@@ -126,6 +143,16 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         return state == State.RUN ? writer : null;
     }
 
+    /** Returns the replicas on this node whose tables the reads of this one join. */
+    public List<ViewReplica> listSharedReplicas() {
+        return sharedKeys.isEmpty()
+                ? List.of()
+                : sharedKeys.stream()
+                        .map(localReplicas)
+                        .filter(Objects::nonNull)
+                        .toList();
+    }
+
     public boolean isRemoved() {
         return state == State.REMOVED;
     }
@@ -133,9 +160,13 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     /** Returns whether the node need not wait for this replica before it is up. */
     public boolean isServingOrAbandoned() {
         ReplicaWriter running = findWriter();
-        return failureCount > 1
-                || admission instanceof ReplicaAdmission.Quarantine
+        return isAbandoned()
+                || listSharedReplicas().stream().anyMatch(ViewReplica::isAbandoned)
                 || (running != null && running.getTables().getAvailability() != IndexTables.Availability.CATCHING_UP);
+    }
+
+    private boolean isAbandoned() {
+        return failureCount > 1 || admission instanceof ReplicaAdmission.Quarantine;
     }
 
     /** The replica loads nothing until {@code decision} allows it. */
@@ -154,6 +185,10 @@ public final class ViewReplica implements ReplicaWriter.Owner {
 
     /** Does a bounded amount of work, and returns whether more is ready. */
     public boolean step(boolean acceptsFrames) {
+        if (state == State.RUN
+                && requireNonNull(writer).getTables().getAvailability() == IndexTables.Availability.CLOSED) {
+            onSharedTableClosed();
+        }
         if (state == State.RUN && restoreSource != null) {
             advanceRestore(restoreSource, requireNonNull(writer));
         }
@@ -198,11 +233,22 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                 reportedCheckpointCut,
                 0,
                 0,
-                failure,
+                findFailure(),
                 running == null ? 0 : running.getTables().getReadCost(),
                 running != null && hasRowErrors(running.getTables()),
                 running == null ? ReplicaProgress.NO_PIN : findOldestPinnedCut(running.getTables()),
                 running == null ? FanOutProgress.NONE : running.getFanOutProgress());
+    }
+
+    private @Nullable SqlError findFailure() {
+        SqlError result = failure;
+        for (ViewReplica shared : listSharedReplicas()) {
+            // Expired input alone would let the controller try a restore, which cannot repair another failure.
+            if (result == null || (shared.failure != null && ReplicaFailures.isInputExpired(result))) {
+                result = shared.failure;
+            }
+        }
+        return result;
     }
 
     private boolean hasRowErrors(IndexTables tables) {
@@ -308,6 +354,27 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         quarantine(ReplicaFailures.convert(cause));
     }
 
+    /** Readers use the tables without a lock, so a replica never exchanges a shared one while it runs. */
+    private void onSharedTableClosed() {
+        if (restoreSource != null) {
+            quarantine(RESTORE_FAILED);
+        } else {
+            enter(State.RECOVER);
+        }
+    }
+
+    /** Returns the running writers of the shared tables, by dataflow id. */
+    private Map<Long, ReplicaWriter> findSharedWriters() {
+        Map<Long, ReplicaWriter> writers = new LinkedHashMap<>();
+        for (ViewReplica shared : listSharedReplicas()) {
+            ReplicaWriter running = shared.findWriter();
+            if (running != null) {
+                writers.put(shared.key.dataflowId(), running);
+            }
+        }
+        return writers;
+    }
+
     private void enter(State next) {
         if (state == State.RUN) {
             requireNonNull(writer).close();
@@ -321,7 +388,10 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     private boolean isStateWorkDue() {
         boolean hasDelayElapsed = context.loop().nowNanos() - retryAtNanos >= 0;
         return switch (state) {
-            case RECOVER, COPY, RESTORE -> hasDelayElapsed && admission instanceof ReplicaAdmission.Run;
+            case RECOVER, COPY, RESTORE ->
+                hasDelayElapsed
+                        && admission instanceof ReplicaAdmission.Run
+                        && (state == State.COPY || findSharedWriters().size() == sharedKeys.size());
             case DISCARD -> hasDelayElapsed || !hasDeletionFailed;
             case RUN, REMOVE, REMOVED -> true;
         };
@@ -339,11 +409,12 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     }
 
     private void recover() {
+        Map<Long, ReplicaWriter> shared = findSharedWriters();
         runBlocking(
                 0,
                 this::openStore,
                 rootBytes -> runBlocking(
-                        HEAP_BYTES_PER_ROOT_BYTE * rootBytes, () -> loadTables(definition), this::startWriter));
+                        HEAP_BYTES_PER_ROOT_BYTE * rootBytes, () -> loadTables(definition, shared), this::startWriter));
     }
 
     private long openStore() throws IOException {
@@ -352,7 +423,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         return rootBytes;
     }
 
-    private LoadedState loadTables(DataflowDefinition origin) throws IOException {
+    private LoadedState loadTables(DataflowDefinition origin, Map<Long, ReplicaWriter> shared) throws IOException {
         long startCut = origin.startCut().number();
         IndexLayout layout = definition.planLayout();
         Checkpoint checkpoint = store.readCheckpoint().orElseGet(() -> Checkpoint.createEmpty(startCut, layout));
@@ -371,13 +442,16 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                         context.memory().getReclaimer(),
                         store,
                         checkpoint.tables(),
-                        oldestCut));
+                        Maps.transformValues(shared, ReplicaWriter::getTables),
+                        oldestCut),
+                List.copyOf(shared.values()));
     }
 
     private void startWriter(LoadedState loaded) {
         writer = new ReplicaWriter(
                 context, definition, loaded.origin(), key, store, loaded.tables(), loaded.checkpoint(), this);
         if (state == State.RECOVER || state == State.RESTORE) {
+            loaded.sharedWriters().forEach(shared -> shared.addUser(loaded.tables()));
             failure = null;
             enter(State.RUN);
         } else {
@@ -400,12 +474,13 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     }
 
     private void restore(DataflowDefinition source) {
+        Map<Long, ReplicaWriter> shared = findSharedWriters();
         runBlocking(
                 0,
                 () -> {
                     store.delete();
                     store.recover();
-                    return loadTables(source);
+                    return loadTables(source, shared);
                 },
                 this::startWriter);
     }

@@ -1,7 +1,6 @@
 package io.lockstep.view.table;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.IntMath;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -54,9 +53,8 @@ public final class BlockAccess {
     private final boolean mayBlock;
     private final long memoryLimitBytes;
     private final long maxLoadedBytes;
-    private Map<Long, LoadedBlock> loadedBlocksByDiskId = new LinkedHashMap<>();
+    private Map<DiskBlock, LoadedBlock> loadedBlocks = new LinkedHashMap<>();
     private final ByteWriter buffer = new ByteWriter(INITIAL_BUFFER_BYTES);
-    private @Nullable BlockSource source;
     private boolean hasMissed;
     private int memoryPerByte;
     private long requiredMemoryBytes;
@@ -112,25 +110,24 @@ public final class BlockAccess {
     }
 
     /**
-     * Prepares for the next read, whose evicted blocks are in {@code blockSource}.
+     * Prepares for the next read.
      *
      * @param memoryPerBufferByte the heap that the read needs for each byte in the buffer, all its copies counted
      */
-    public void reset(BlockSource blockSource, int memoryPerBufferByte) {
-        source = blockSource;
+    public void reset(int memoryPerBufferByte) {
         memoryPerByte = memoryPerBufferByte;
         requiredMemoryBytes = 0;
         workBytes = 0;
         loadedBytes = 0;
-        if (!loadedBlocksByDiskId.isEmpty()) {
-            loadedBlocksByDiskId = new LinkedHashMap<>();
+        if (!loadedBlocks.isEmpty()) {
+            loadedBlocks = new LinkedHashMap<>();
         }
         hasMissed = false;
         buffer.resetAndTrim(MAX_IDLE_BUFFER_BYTES);
     }
 
     public Collection<LoadedBlock> getLoadedBlocks() {
-        return loadedBlocksByDiskId.values();
+        return loadedBlocks.values();
     }
 
     /** Returns the buffer's array, which the next copy may replace. */
@@ -310,19 +307,18 @@ public final class BlockAccess {
     }
 
     private byte @Nullable [] loadBlock(DiskBlock block) {
-        LoadedBlock loaded = loadedBlocksByDiskId.get(block.diskId());
+        LoadedBlock loaded = loadedBlocks.get(block);
         if (loaded != null) {
             return loaded.bytes();
         }
-        if (!mayBlock
-                && (hasMissed || loadedBlocksByDiskId.size() == MAX_CACHED_READS || loadedBytes >= maxLoadedBytes)) {
+        if (!mayBlock && (hasMissed || loadedBlocks.size() == MAX_CACHED_READS || loadedBytes >= maxLoadedBytes)) {
             return null;
         }
-        BlockSource store = requireNonNull(source);
+        BlockSource store = block.table().getSource();
         byte[] bytes = mayBlock ? store.readBlock(block.diskId()) : store.readCachedBlock(block.diskId());
         if (bytes != null && loadedBytes < maxLoadedBytes) {
             loadedBytes += bytes.length;
-            loadedBlocksByDiskId.put(block.diskId(), new LoadedBlock(block, bytes));
+            loadedBlocks.put(block, new LoadedBlock(block, bytes));
         }
         return bytes;
     }

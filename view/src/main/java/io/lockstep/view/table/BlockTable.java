@@ -42,6 +42,7 @@ public final class BlockTable {
     private final EpochReclaimer reclaimer;
     private final Arena arena;
     private final BlockKind kind;
+    private final BlockSource source;
     private final IntArrayList freeIds = new IntArrayList();
 
     /** Removed ids that become free when {@link #retiredEpoch} ends, and those that were removed later. */
@@ -74,12 +75,18 @@ public final class BlockTable {
     private long replacedCapturedBytes;
 
     /** Retires nothing until it has more than {@code capacity} blocks, so any thread may restore a table. */
-    BlockTable(EpochReclaimer reclaimer, BlockKind kind, int capacity) {
+    BlockTable(EpochReclaimer reclaimer, BlockKind kind, BlockSource source, int capacity) {
+        this.source = source;
         this.kind = kind;
         this.reclaimer = reclaimer;
         this.arena = reclaimer.getArena();
         diskIds = new long[Math.max(capacity, MIN_CAPACITY)];
         slots.set(allocateIndexBlock(Math.multiplyExact(diskIds.length, Long.BYTES)));
+    }
+
+    /** Returns the store of the evicted blocks. */
+    BlockSource getSource() {
+        return source;
     }
 
     /** Returns the slot of {@code id} and records the access. Thread-safe. */

@@ -19,11 +19,14 @@ public final class CachedKeys {
         this.isDescending = isDescending;
     }
 
-    /** Lists the encoded heads last, because reading one may replace lookup values. */
+    /** Lists the encoded heads last, because reading one may replace lookup values. A shared table is verified by itself. */
     public static List<CachedKeys> listCaches(IndexTables tables) {
         IndexLayout layout = tables.getLayout();
         List<CachedKeys> caches = new ArrayList<>();
-        for (List<Integer> group : LookupTable.groupLookups(layout)) {
+        for (List<Integer> group : layout.groupLookups()) {
+            if (layout.lookups().get(group.getFirst()).source() != null) {
+                continue;
+            }
             LookupTable table = tables.getLookup(group.getFirst());
             int valueCount =
                     layout.lookups().get(group.getFirst()).referenceColumns().size();

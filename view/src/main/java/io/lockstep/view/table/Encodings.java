@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** The {@link ValueSlots} of one table: one for each of the few encodings that its readers use. */
 final class Encodings {
 
-    /** Each change of a key invalidates one slot for each encoding. */
-    private static final int MAX_COUNT = 4;
+    /** Each change of a key invalidates one slot for each encoding. Indexes that share a table may each use another. */
+    private static final int MAX_COUNT = 16;
 
     private record Request(Object format, Object encoder) {}
 

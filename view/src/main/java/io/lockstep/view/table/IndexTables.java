@@ -1,6 +1,9 @@
 package io.lockstep.view.table;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.protocol.layout.ChecksumTerm;
 import io.lockstep.protocol.layout.IndexLayout;
@@ -16,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -23,7 +27,10 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 
-/** The tables of one replica, and the state that its writer publishes to readers. */
+/**
+ * The tables of one replica, and the state that its writer publishes to readers. Its lookups may be in the <em>shared</em> tables
+ * of other replicas on the node. A cut is then readable while all of them have it.
+ */
 public final class IndexTables {
     static final int FIRST_LOOKUP_INDEX = 3;
     /** An error can quote a value of any size. A wide one is stored as a message of at most this length. */
@@ -47,15 +54,19 @@ public final class IndexTables {
     private final SortedTable rangeErrors;
     private final SortedTable partitionErrors;
     private final LookupTable[] lookups;
+
+    /** By lookup, the tables that store it: these, or shared ones. */
+    private final IndexTables[] lookupOwners;
+
+    private final IndexTables[] sharedTables;
     private final OverflowTable overflow;
     private final List<VersionedTable> tables;
-    private final BlockSource blockSource;
     private final WriteQuota quota;
     private final AppliedChecksum checksum;
     private final LongAdder readCost = new LongAdder();
     private final ReadFailureTracker readFailures = new ReadFailureTracker();
     private final List<Runnable> publicationListeners = new CopyOnWriteArrayList<>();
-    private volatile long publishedCut = -1;
+    private volatile long appliedCut = -1;
     private volatile Retention retention;
     private volatile boolean mayHaveErrors;
 
@@ -64,16 +75,18 @@ public final class IndexTables {
 
     private volatile Availability availability = Availability.CATCHING_UP;
 
-    /** Restores the tables from {@code manifests}, in the order of {@link #listTables}, with all blocks evicted. Any thread may call it. */
+    /** Restores the tables from {@code manifests}, in the order of {@link #listTables}, with all blocks evicted. Any thread may call it.
+     * {@code sharedById} has the tables of each dataflow that the lookups of {@code layout} name as their source. */
     public IndexTables(
             IndexLayout layout,
             int viewPartitionCount,
             EpochReclaimer reclaimer,
             BlockSource blockSource,
             List<TableManifest> manifests,
+            Map<Long, IndexTables> sharedById,
             long oldestCut) {
         this.layout = layout;
-        this.blockSource = blockSource;
+        sharedTables = sharedById.values().toArray(IndexTables[]::new);
         quota = new WriteQuota(blockSource);
         checksum = new AppliedChecksum(
                 ChecksumTerm.listTerms(layout, viewPartitionCount),
@@ -92,9 +105,15 @@ public final class IndexTables {
         partitionErrors = new SortedTable(reclaimer, quota, manifests.get(2), BlockKind.PAGE_CHUNKS, false);
         List<VersionedTable> restored = new ArrayList<>(List.of(spine, rangeErrors, partitionErrors));
         lookups = new LookupTable[layout.lookups().size()];
-        for (List<Integer> group : LookupTable.groupLookups(layout)) {
+        lookupOwners = new IndexTables[lookups.length];
+        for (List<Integer> group : layout.groupLookups()) {
             var table = new LookupTable(reclaimer, quota, overflow, checksum, manifests.get(restored.size()), group);
             restored.add(table);
+            // The own table of a shared lookup stays empty, so that checkpoints have one format.
+            IndexLayout.SharedSource source =
+                    layout.lookups().get(group.getFirst()).source();
+            IndexTables owner = source == null ? this : requireNonNull(sharedById.get(source.dataflowId()));
+            table = source == null ? table : owner.getLookup(source.member());
             if (!isDescending
                     && !layout.keys().isEmpty()
                     && layout.lookups()
@@ -105,6 +124,7 @@ public final class IndexTables {
             }
             for (int index : group) {
                 lookups[index] = table;
+                lookupOwners[index] = owner;
             }
         }
         restored.add(overflow);
@@ -114,8 +134,7 @@ public final class IndexTables {
     }
 
     public static List<TableManifest> createEmptyManifests(IndexLayout layout) {
-        return Collections.nCopies(
-                FIRST_LOOKUP_INDEX + LookupTable.groupLookups(layout).size() + 1, TableManifest.createEmpty());
+        return Collections.nCopies(FIRST_LOOKUP_INDEX + layout.groupLookups().size() + 1, TableManifest.createEmpty());
     }
 
     public IndexLayout getLayout() {
@@ -144,29 +163,79 @@ public final class IndexTables {
         return overflow;
     }
 
+    /** Returns the table of the wide rows of a lookup. */
+    public OverflowTable getLookupOverflow(int index) {
+        return lookupOwners[index].overflow;
+    }
+
+    public List<IndexTables> listSharedTables() {
+        return List.of(sharedTables);
+    }
+
     public List<VersionedTable> listTables() {
         return tables;
     }
 
-    public BlockSource getBlockSource() {
-        return blockSource;
-    }
-
+    /** Returns the newest cut that these and the shared tables have. */
     public long getPublishedCut() {
-        return publishedCut;
+        long cut = appliedCut;
+        for (IndexTables shared : sharedTables) {
+            cut = Math.min(cut, shared.appliedCut);
+        }
+        return cut;
     }
 
-    /** Returns the retained cuts. A reader checks its cut after reading, because the writer may have pruned it. */
+    /** Returns the last argument of {@link #publish}. */
+    public long getAppliedCut() {
+        return appliedCut;
+    }
+
+    /** Returns the retained cuts, whatever the shared tables retain. */
     public Retention getRetention() {
         return retention;
     }
 
-    public boolean mayHaveErrors() {
-        return mayHaveErrors;
+    /** Returns the cut from which these and the shared tables retain every cut. */
+    public long getHorizon() {
+        long horizon = retention.horizon();
+        for (IndexTables shared : sharedTables) {
+            horizon = Math.max(horizon, shared.retention.horizon());
+        }
+        return horizon;
     }
 
+    /** A reader checks its cut after reading, because a writer may have pruned it. */
+    public boolean retainsCut(long cut) {
+        boolean isRetained = retention.contains(cut);
+        for (IndexTables shared : sharedTables) {
+            isRetained &= shared.retention.contains(cut);
+        }
+        return isRetained;
+    }
+
+    public boolean mayHaveErrors() {
+        boolean result = mayHaveErrors;
+        for (IndexTables shared : sharedTables) {
+            result |= shared.mayHaveErrors;
+        }
+        return result;
+    }
+
+    /** The tables lag or close together with a shared one. */
     public Availability getAvailability() {
-        return availability;
+        Availability result = availability;
+        for (IndexTables shared : sharedTables) {
+            Availability other = shared.availability;
+            if (other == Availability.CLOSED || (other == Availability.LAGGING && result == Availability.CURRENT)) {
+                result = other;
+            }
+        }
+        return result;
+    }
+
+    /** Returns whether the writer of these tables has closed them. */
+    public boolean isClosed() {
+        return availability == Availability.CLOSED;
     }
 
     public void recordRead(int rowCount) {
@@ -240,8 +309,10 @@ public final class IndexTables {
     /** Discards the encoded heads and lookup values, so that later reads encode them from the blocks again. */
     public void discardCachedValues() {
         spine.encodings.discardValues();
-        for (LookupTable lookup : lookups) {
-            lookup.encodings.discardValues();
+        for (int index = 0; index < lookups.length; index++) {
+            if (equals(lookupOwners[index])) {
+                lookups[index].encodings.discardValues();
+            }
         }
     }
 
@@ -261,14 +332,15 @@ public final class IndexTables {
         if (partitionErrors.getEntryCount() == 0 && mayHaveFailedPartition) {
             mayHaveFailedPartition = false;
         }
-        publishedCut = cut;
+        appliedCut = cut;
         publicationListeners.forEach(Runnable::run);
     }
 
-    /** Runs {@code listener} after each {@link #publish}, on the writer's thread, which need not be an event loop. Thread-safe. */
+    /** Runs {@code listener} after each {@link #publish} of these or the shared tables, on the writer's thread, which need not be an event loop. Thread-safe. */
     public Cancellable addPublicationListener(Runnable listener) {
-        publicationListeners.add(listener);
-        return () -> publicationListeners.remove(listener);
+        List<IndexTables> publishers = Lists.asList(this, sharedTables);
+        publishers.forEach(publisher -> publisher.publicationListeners.add(listener));
+        return () -> publishers.forEach(publisher -> publisher.publicationListeners.remove(listener));
     }
 
     public void setRetention(Retention value) {

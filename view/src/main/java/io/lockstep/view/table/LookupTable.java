@@ -2,7 +2,6 @@ package io.lockstep.view.table;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -12,11 +11,9 @@ import io.lockstep.view.memory.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -70,17 +67,6 @@ public final class LookupTable extends EntryTable {
         }
         bucketCount = blocks.getIdLimit();
         BitSet.valueOf(manifest.vacuumBits()).stream().forEach(this::scheduleVacuum);
-    }
-
-    /** Returns the lookups of each table: those with the same reference columns. A table follows those that it depends on. */
-    public static List<List<Integer>> groupLookups(IndexLayout layout) {
-        return List.copyOf(IntStream.range(0, layout.lookups().size())
-                .boxed()
-                .collect(Collectors.groupingBy(
-                        index -> layout.lookups().get(index).referenceColumns(),
-                        LinkedHashMap::new,
-                        Collectors.toList()))
-                .values());
     }
 
     @Override

@@ -26,7 +26,7 @@ public abstract sealed class VersionedTable permits EntryTable, OverflowTable {
     private long newestCut;
 
     VersionedTable(EpochReclaimer reclaimer, BlockKind kind, WriteQuota quota, TableManifest manifest) {
-        this.blocks = new BlockTable(reclaimer, kind, manifest.diskIds().length);
+        this.blocks = new BlockTable(reclaimer, kind, quota.getSource(), manifest.diskIds().length);
         this.quota = quota;
         this.entryCount = manifest.entryCount();
     }

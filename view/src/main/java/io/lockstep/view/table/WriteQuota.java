@@ -19,6 +19,10 @@ final class WriteQuota {
         this.source = source;
     }
 
+    BlockSource getSource() {
+        return source;
+    }
+
     /** Allows {@code byteCount}, and as much again whenever that is used up and {@code renewalCondition} holds. */
     void reset(long byteCount, BooleanSupplier renewalCondition) {
         quotaBytes = byteCount;

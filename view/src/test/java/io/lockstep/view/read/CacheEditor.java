@@ -20,7 +20,7 @@ public final class CacheEditor {
 
     public CacheEditor(LocalViews.LocalRead read, ReadRequest request) {
         readable = (ShapeReader.ReadableCut) ((ShapeReader) read).resolve(request, CutPreference.NONE, true);
-        access.reset(readable.tables().getBlockSource(), 1);
+        access.reset(1);
     }
 
     /** Flips a bit in the last column of the cached head of {@code key}. */

@@ -49,7 +49,7 @@ class ConcurrentLookupTest {
             int noRow;
             // Like every reader, this one discards an attempt that has met a writer suspended during an edit.
             do {
-                access.reset(tables.getBlockSource(), 1);
+                access.reset(1);
                 lookups.setKeys(new int[][] {{access.appendBytes(RowCodec.encode(new Object[] {key}))}}, 1, 1);
                 noRow = access.appendBytes(new byte[1]);
                 lookups.locateBuckets(table);

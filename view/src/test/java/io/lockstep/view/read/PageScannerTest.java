@@ -260,7 +260,7 @@ class PageScannerTest {
 
         for (long cut = 2; cut <= 20; cut += 2) {
             var output = new ByteWriter();
-            access.reset(replica, program.memoryPerRowByte);
+            access.reset(program.memoryPerRowByte);
             var request = new ReadRequest(0, new byte[0], null, false, 0, 1, cut, true);
             scanner.scan(program, replica.tables, request, cut, output);
 
@@ -289,7 +289,7 @@ class PageScannerTest {
         var output = new ByteWriter();
 
         for (ReadRequest next = new ReadRequest(0, new byte[0], null, isReverse, 5, 90, 1, true); next != null; ) {
-            access.reset(replica, program.memoryPerRowByte);
+            access.reset(program.memoryPerRowByte);
             next = scanner.scan(program, replica.tables, next, 1, output).next();
             assertThat(access.getBytes().length).isLessThan(6 << 20);
         }

@@ -57,7 +57,7 @@ final class TestTables implements BlockSource {
         this.reclaimer = reclaimer;
         arena = reclaimer.getArena();
         tables = new IndexTables(
-                layout, 1, reclaimer, this, IndexTables.createEmptyManifests(layout), ViewModel.START_CUT);
+                layout, 1, reclaimer, this, IndexTables.createEmptyManifests(layout), Map.of(), ViewModel.START_CUT);
     }
 
     @Override

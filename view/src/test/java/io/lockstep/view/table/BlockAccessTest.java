@@ -20,7 +20,7 @@ class BlockAccessTest {
     @ValueSource(booleans = {false, true})
     void abandonsReadOfBlockThatStaysLocked(boolean mayBlock) {
         var reader = new BlockAccess(mayBlock, Long.MAX_VALUE);
-        var blocks = new BlockTable(reclaimer, BlockKind.PAGE_CHUNKS, 0);
+        var blocks = new BlockTable(reclaimer, BlockKind.PAGE_CHUNKS, /* source= */ null, 0);
         int id = blocks.add(BlockFormat.createEmptyBlock(), 0, BlockFormat.HEADER_BYTES);
         BlockFormat.startEdit(blocks.getSlot(id));
 
@@ -59,7 +59,7 @@ class BlockAccessTest {
     }
 
     private BlockTable installBlock(BlockKind kind, String... hexParts) {
-        var blocks = new BlockTable(reclaimer, kind, 0);
+        var blocks = new BlockTable(reclaimer, kind, /* source= */ null, 0);
         blocks.install(
                 blocks.addEvicted(1),
                 1,

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryTest {
     private final EpochReclaimer reclaimer = new EpochReclaimer(new Arena(1 << 20, Long.MAX_VALUE));
-    private final BlockTable blocks = new BlockTable(reclaimer, BlockKind.PAGE_CHUNKS, 0);
+    private final BlockTable blocks = new BlockTable(reclaimer, BlockKind.PAGE_CHUNKS, /* source= */ null, 0);
     private final Directory directory = new Directory(blocks, createItems(0));
     private final NavigableMap<byte[], Long> idsByBound = new TreeMap<>(Arrays::compareUnsigned);
     private final Random random = new Random(1);

@@ -21,7 +21,11 @@ class ValueSlotsTest {
             "format",
             "encoder",
             new DirectMappedCache(
-                    new BlockTable(new EpochReclaimer(new Arena(1 << 20, Long.MAX_VALUE)), BlockKind.ofBuckets(1), 0),
+                    new BlockTable(
+                            new EpochReclaimer(new Arena(1 << 20, Long.MAX_VALUE)),
+                            BlockKind.ofBuckets(1),
+                            /* source= */ null,
+                            0),
                     CacheAllowance.Priority.GUARANTEED),
             512);
     private int slotBytes;

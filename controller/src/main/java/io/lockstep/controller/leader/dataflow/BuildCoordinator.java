@@ -408,6 +408,9 @@ public final class BuildCoordinator {
                     cutNumber);
 
             metadata.putDataflow(dataflow.activateAt(cutNumber));
+            metadata.dataflows().listUsedBy(dataflow).stream()
+                    .filter(shared -> shared.state() == Dataflow.State.BUILDING)
+                    .forEach(shared -> metadata.putDataflow(shared.activateAt(cutNumber)));
         }
         publishCatalog(catalog, plan);
         // The tables of a rollback may have changed in an earlier version.

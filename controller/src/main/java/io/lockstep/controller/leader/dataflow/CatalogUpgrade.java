@@ -123,7 +123,9 @@ public final class CatalogUpgrade {
     }
 
     private boolean isCurrent(Dataflow dataflow, int storedVersion) {
+        // A shared table may have further columns, whose definitions nothing binds again.
         return dataflow.state() == Dataflow.State.ACTIVE
+                && dataflow.definition().listSharedIds().isEmpty()
                 && hasSupportedState(dataflow)
                 && DataflowSpec.isRequired(catalog, dataflow.indexId())
                 && DataflowSpec.createForIndex(catalog, dataflow.indexId()).isComputedBy(dataflow)

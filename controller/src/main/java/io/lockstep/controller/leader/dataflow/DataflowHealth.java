@@ -2,6 +2,7 @@ package io.lockstep.controller.leader.dataflow;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
+import io.lockstep.controller.leader.state.MetadataEditor;
 import io.lockstep.controller.leader.state.NodeTracker;
 import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -12,6 +13,7 @@ import io.lockstep.sql.SqlError;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,12 +32,14 @@ public final class DataflowHealth {
     /** The lag that is accepted when waiting has not brought a replica closer. */
     static final int TOLERATED_LAG_CUTS = 200;
 
+    private final MetadataEditor metadata;
     private final NodeTracker nodes;
 
     /** By index id, the limit that a rebuild exceeded while the active dataflow had failed. */
     private final Map<Integer, SqlError> rebuildFailures = new HashMap<>();
 
-    public DataflowHealth(NodeTracker nodes) {
+    public DataflowHealth(MetadataEditor metadata, NodeTracker nodes) {
+        this.metadata = metadata;
         this.nodes = nodes;
     }
 
@@ -165,17 +169,35 @@ public final class DataflowHealth {
         rebuildFailures.keySet().retainAll(failedIndexIds);
     }
 
+    /** Includes the users of a shared table that has one. */
     Set<Long> listDataflowsWithFailures() {
-        return nodes.listDataflowsWithFailures();
+        Set<Long> dataflowIds = new HashSet<>();
+        for (long dataflowId : nodes.listDataflowsWithFailures()) {
+            dataflowIds.add(dataflowId);
+            Dataflow dataflow = metadata.dataflows().get(dataflowId);
+            if (dataflow != null) {
+                metadata.dataflows().listUsers(dataflow).forEach(user -> dataflowIds.add(user.id()));
+            }
+        }
+        return dataflowIds;
     }
 
     List<Partition> assessViews(Dataflow dataflow, int maxLagCuts) {
         return assessRole(dataflow, Role.VIEW, maxLagCuts);
     }
 
-    /** Returns the projector partitions, then the view partitions. */
-    List<Partition> assessAll(Dataflow dataflow) {
+    /** Includes the partitions of the shared tables that {@code dataflow} uses. */
+    List<Partition> assessProjectors(Dataflow dataflow) {
         List<Partition> partitions = new ArrayList<>(assessRole(dataflow, Role.PROJECTOR, TOLERATED_LAG_CUTS));
+        for (Dataflow shared : metadata.dataflows().listUsedBy(dataflow)) {
+            partitions.addAll(assessRole(shared, Role.PROJECTOR, TOLERATED_LAG_CUTS));
+        }
+        return partitions;
+    }
+
+    /** Returns {@link #assessProjectors}, then the view partitions, whose reports include their shared tables. */
+    List<Partition> assessAll(Dataflow dataflow) {
+        List<Partition> partitions = assessProjectors(dataflow);
         if (!dataflow.definition().isChangeFeed()) {
             partitions.addAll(assessViews(dataflow, TOLERATED_LAG_CUTS));
         }

@@ -13,6 +13,7 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ public final class DataflowPlacer {
     private final DataflowHealth health;
     private final ReadLoadMonitor readLoads;
     private final PinRetention pins;
+    private final SharedLookups sharedLookups;
     private final RebalancingGate rebalancing;
     private final PartitionCountUpdater partitionCounts;
     private final SlowSetMonitor slowProjectors;
@@ -57,6 +59,7 @@ public final class DataflowPlacer {
         this.rebalancing = rebalancing;
         this.health = health;
         this.pins = new PinRetention(uncommitted, health);
+        this.sharedLookups = new SharedLookups(uncommitted, health);
         this.readLoads = new ReadLoadMonitor(uncommitted, nodes);
         this.partitionCounts = new PartitionCountUpdater(uncommitted, rebalancing);
         this.slowProjectors = new SlowSetMonitor(uncommitted, nodes);
@@ -76,7 +79,12 @@ public final class DataflowPlacer {
                 projectors.size(),
                 views.size(),
                 uncommitted.metadata().current().settings().resolveFanOutBudgetRows());
-        uncommitted.metadata().putDataflow(new Dataflow(definition, projectors, views, Dataflow.NEVER, Dataflow.NEVER));
+        IndexLayout layout =
+                sharedLookups.shareTables(new Dataflow(definition, projectors, views, Dataflow.NEVER, Dataflow.NEVER));
+        uncommitted
+                .metadata()
+                .putDataflow(
+                        new Dataflow(definition.withLayout(layout), projectors, views, Dataflow.NEVER, Dataflow.NEVER));
         return id;
     }
 
@@ -115,7 +123,9 @@ public final class DataflowPlacer {
         List<List<Integer>> projectors = getLayout(Role.PROJECTOR);
         Dataflow moved = dataflow.withPlacement(
                 planStep(dataflow, Role.PROJECTOR, projectors),
-                pins.addPinnedReplicas(dataflow, planStep(dataflow, Role.VIEW, getLayout(Role.VIEW))));
+                sharedLookups.addNodesOfUsers(
+                        dataflow,
+                        pins.addPinnedReplicas(dataflow, planStep(dataflow, Role.VIEW, getLayout(Role.VIEW)))));
         uncommitted.metadata().putDataflow(moved);
         return !moved.projectorNodeIds().equals(projectors)
                 || !moved.viewNodeIds().equals(getLayout(Role.VIEW));

@@ -45,6 +45,7 @@ public final class DataflowSupervisor {
     private final DataflowPlacer placer;
     private final DataflowHealth health;
     private final PinRetention pins;
+    private final SharedLookups sharedLookups;
     private final DataflowWorklist worklist;
     private final ConditionTimer failedTimer;
     private final ConditionTimer downTimer;
@@ -66,6 +67,7 @@ public final class DataflowSupervisor {
         this.placer = placer;
         this.health = health;
         this.pins = new PinRetention(uncommitted, health);
+        this.sharedLookups = new SharedLookups(uncommitted, health);
         this.worklist = new DataflowWorklist(uncommitted);
         this.failedTimer = new ConditionTimer(uncommitted);
         this.downTimer = new ConditionTimer(uncommitted);
@@ -86,6 +88,7 @@ public final class DataflowSupervisor {
         }
         listInState(selected, Dataflow.State.BUILDING).forEach(this::superviseHidden);
         advanceBuilds();
+        sharedLookups.releaseUnused();
         rebuilds.updateAttempts();
         boolean canRebuild =
                 metadata.current().shards().stream().allMatch(shard -> shard.leaderId() != GroupPlacement.NO_LEADER);
@@ -114,6 +117,9 @@ public final class DataflowSupervisor {
     private void superviseHidden(Dataflow dataflow) {
         if (dataflow.definition().restoreTarget() != null) {
             restorer.superviseSource(dataflow);
+            return;
+        }
+        if (dataflow.definition().isShared()) {
             return;
         }
         ControllerRecord.Build build = uncommitted.recordStore().list(ControllerRecord.Build.class).stream()
@@ -153,6 +159,7 @@ public final class DataflowSupervisor {
         if ((failure == null && !isLost && !isOutdated)
                 || metadata.dataflows().isBeingReplaced(dataflow)
                 || (!isOutdated && restorer.tryRestore(dataflow))
+                || dataflow.definition().isShared()
                 || !builds.admitsAutomaticRebuild()) {
             return;
         }

@@ -9,7 +9,6 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition.RestoreTarget;
 import io.lockstep.protocol.cluster.ReplicaFailures;
-import io.lockstep.protocol.cluster.Role;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -55,12 +54,13 @@ final class PartitionRestorer {
         if (cut == null
                 || cut.number() < metadata.current().retainedCut().number()
                 || lostPartitions.isEmpty()
-                || unrestorableIds.contains(dataflow.id())
+                || isUnrestorable(dataflow)
                 || !hasWorkingProjectors(dataflow)
                 || !lostPartitions.stream().map(views::get).allMatch(PartitionRestorer::lacksOnlyState)) {
             return false;
         }
-        if (countSources() < MAX_SOURCE_COUNT) {
+        // The running sources may be waiting for a shared table.
+        if (countSources() < MAX_SOURCE_COUNT || dataflow.definition().isShared()) {
             LOG.warn(
                     "Restoring the view partitions {} of dataflow {} of {} from cut {}",
                     lostPartitions,
@@ -85,8 +85,9 @@ final class PartitionRestorer {
                 .toList();
         if (restored.stream().allMatch(partition -> partition.caughtUpCount() > 0)) {
             metadata.removeDataflow(source.id());
-        } else if (assessProjectors(source).stream().anyMatch(PartitionRestorer::cannotContinue)
-                || assessProjectors(target).stream().anyMatch(PartitionRestorer::cannotContinue)
+        } else if (isUnrestorable(target)
+                || health.assessProjectors(source).stream().anyMatch(PartitionRestorer::cannotContinue)
+                || health.assessProjectors(target).stream().anyMatch(PartitionRestorer::cannotContinue)
                 || restored.stream()
                         .anyMatch(partition ->
                                 partition.liveCount() == 0 || (partition.hasFailed() && !lacksOnlyState(partition)))) {
@@ -104,13 +105,14 @@ final class PartitionRestorer {
     }
 
     private boolean hasWorkingProjectors(Dataflow dataflow) {
-        return assessProjectors(dataflow).stream()
+        return health.assessProjectors(dataflow).stream()
                 .allMatch(partition ->
                         partition.initializedCount() > 0 && partition.failures().isEmpty());
     }
 
-    private List<Partition> assessProjectors(Dataflow dataflow) {
-        return health.assessRole(dataflow, Role.PROJECTOR, 0);
+    private boolean isUnrestorable(Dataflow dataflow) {
+        return unrestorableIds.contains(dataflow.id())
+                || dataflow.definition().listSharedIds().stream().anyMatch(unrestorableIds::contains);
     }
 
     private static boolean cannotContinue(Partition partition) {
