@@ -29,6 +29,7 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.shard.leader.LeaderMemory;
 import io.lockstep.shard.leader.LeaderServices;
+import io.lockstep.shard.scan.GroupScanService;
 import io.lockstep.shard.scan.TableEdgeCache;
 import io.lockstep.shard.scan.UndoBudget;
 import io.lockstep.shard.state.ShardStore;
@@ -55,6 +56,7 @@ public final class ShardHost implements AutoCloseable {
     private final ReplicationHost replication;
     private final StatusReporter reporter;
     private final ShardReplica.Context context;
+    private final GroupScanService groupScans;
     private final KeepaliveSender keepalives;
     private final SpaceReclaimer spaceReclaimer;
     private final Int2ObjectMap<ShardReplica> replicas = new Int2ObjectOpenHashMap<>();
@@ -104,6 +106,10 @@ public final class ShardHost implements AutoCloseable {
                 new UndoBudget(memoryBytes * 7 / 32),
                 new TableEdgeCache(memoryBytes / 32),
                 this::schedulePublish);
+        this.groupScans = new GroupScanService(
+                loop,
+                store,
+                shardId -> findReplica(shardId).map(ShardReplica::scans).orElse(null));
         this.keepalives = new KeepaliveSender(endpoint);
         this.spaceReclaimer = new SpaceReclaimer(loop, store, writer);
         loop.execute(this::start);
@@ -151,6 +157,7 @@ public final class ShardHost implements AutoCloseable {
                         .ifPresentOrElse(
                                 replica -> replica.scans().scan(request, responder),
                                 () -> responder.accept(new ScanRefusal(false)));
+            case ShardMessage.GroupScanRequest request -> groupScans.scanGroup(request, responder);
             case ShardMessage.SizeRequest request ->
                 findReplica(request.shardId())
                         .ifPresentOrElse(

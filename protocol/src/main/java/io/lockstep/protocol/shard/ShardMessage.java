@@ -129,6 +129,12 @@ public sealed interface ShardMessage extends Message {
                     byteCount);
         }
 
+        /** Returns the same request for another shard. */
+        public ScanRequest withShard(Cut cut, int otherShardId) {
+            return new ScanRequest(cut, otherShardId, storageId, fromKey, toKey, maxBytes, access, fragment)
+                    .withMaxRowBytes(maxRowBytes);
+        }
+
         /** How to read the range. */
         public enum Access {
             FORWARD,
@@ -140,6 +146,23 @@ public sealed interface ShardMessage extends Message {
         /** Returns whether the page probably belongs to a short query, which deserves priority and the block cache. */
         public boolean isSmall() {
             return maxBytes <= SMALL_PAGE_BYTES;
+        }
+    }
+
+    /**
+     * Asks a shard lane for one result of the fragment of {@code template} over its range on all of {@code shardIds}, which have no
+     * committed prepares at {@code cut}. A row limit applies to their rows together, in key order.
+     */
+    record GroupScanRequest(Cut cut, int[] shardIds, ScanRequest template) implements ShardMessage {}
+
+    /**
+     * Answers a {@link GroupScanRequest}, as far as that was cheap.
+     *
+     * @param unreadShardIds the shards that need requests of their own. {@link ScanPage#nextKey}, if present, belongs to the first
+     */
+    record GroupScanPage(ScanPage page, int[] unreadShardIds) implements ShardMessage {
+        public static GroupScanPage ofUnreadShards(int[] shardIds) {
+            return new GroupScanPage(new ScanPage(new byte[0], 0, 0, null), shardIds);
         }
     }
 

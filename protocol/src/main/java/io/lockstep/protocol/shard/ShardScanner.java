@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.ShardMessage.GroupScanPage;
+import io.lockstep.protocol.shard.ShardMessage.GroupScanRequest;
 import io.lockstep.protocol.shard.ShardMessage.PinPositions;
 import io.lockstep.protocol.shard.ShardMessage.ScanFailure;
 import io.lockstep.protocol.shard.ShardMessage.ScanRefusal;
@@ -72,6 +74,34 @@ public final class ShardScanner {
         PageFetch fetch = new PageFetch(request, onPage, onError);
         fetch.send();
         return fetch::cancel;
+    }
+
+    /** Returns the shard lane that a scan of {@code shardId} asks first. */
+    Address locateShard(int shardId) {
+        return ReplicaLocator.getAddress(cluster, shardId, chooseReplica(shardId));
+    }
+
+    /** Asks only the lane at {@code address}. If it does not answer, all shards stay unread, and their next requests go elsewhere. */
+    Cancellable fetchGroupPage(
+            Address address, GroupScanRequest request, Consumer<GroupScanPage> onPage, Consumer<SqlError> onError) {
+        Runnable onNoPage = () -> onPage.accept(GroupScanPage.ofUnreadShards(request.shardIds()));
+        Consumer<Message> onResponse = response -> {
+            switch (response) {
+                case GroupScanPage page -> onPage.accept(page);
+                case ScanFailure failure -> onError.accept(failure.error());
+                default -> onNoPage.run();
+            }
+        };
+        return rpc.call(address, request, FAILOVER_DELAY_NANOS, onResponse, () -> {
+            for (int shardId : request.shardIds()) {
+                preferredNodeIds.put(shardId, ReplicaLocator.chooseNextReplica(cluster, shardId, address.nodeId()));
+            }
+            onNoPage.run();
+        });
+    }
+
+    private int chooseReplica(int shardId) {
+        return ReplicaLocator.chooseReplica(cluster, shardId, preferredNodeIds.get(shardId));
     }
 
     /** Returns the estimates of the first replica that answers, or fails with 57P03 if none does. */
@@ -149,8 +179,7 @@ public final class ShardScanner {
             this.request = request;
             this.onPage = onPage;
             this.onError = onError;
-            this.nodeId =
-                    ReplicaLocator.chooseReplica(cluster, request.shardId(), preferredNodeIds.get(request.shardId()));
+            this.nodeId = chooseReplica(request.shardId());
         }
 
         void send() {

@@ -1,7 +1,9 @@
 package io.lockstep.protocol.shard;
 
-import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.ShardMessage.GroupScanPage;
+import io.lockstep.protocol.shard.ShardMessage.GroupScanRequest;
 import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
+import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.sql.SqlError;
@@ -16,9 +18,13 @@ import io.lockstep.sql.plan.KeyRangeEvaluator;
 import io.lockstep.sql.plan.ScanFragment;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.PackedRows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -26,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads key ranges of a table from several shards at a time. The first page of each range is small, so that look-ups,
- * small tables and queries with a LIMIT can ask many shards at once. Ranges with wide rows are read one page at a time.
+ * small tables and queries with a LIMIT can ask many shards at once. The shards of one lane share that first request, and its result.
+ * Ranges with wide rows are read one page at a time.
  */
 final class TableRowSource implements RowSource {
     private static final int PAGE_GROWTH_FACTOR = 8;
@@ -76,8 +83,24 @@ final class TableRowSource implements RowSource {
             IntStream shardIds = range.partitionKey() == null
                     ? IntStream.range(0, shardCount)
                     : IntStream.of(KeyCodec.partitionOfValue(range.partitionKey(), shardCount));
-            shardIds.filter(scans.shardFilter()).forEach(shardId -> idleCursors.add(new Cursor(shardId, range)));
+            addCursors(shardIds.filter(scans.shardFilter()).toArray(), range);
         }
+    }
+
+    private void addCursors(int[] shardIds, KeyRange range) {
+        boolean mayGroup = shardIds.length > 1 && fragment != null && fragment.length <= MAX_SMALL_FRAGMENT_BYTES;
+        Map<Address, IntList> shardIdsByLane = new LinkedHashMap<>();
+        for (int shardId : shardIds) {
+            if (mayGroup && scans.cut().getCommittedPrepares(shardId).length == 0) {
+                shardIdsByLane
+                        .computeIfAbsent(scans.scanner().locateShard(shardId), _ -> new IntArrayList())
+                        .add(shardId);
+            } else {
+                idleCursors.add(new Cursor(shardId, range));
+            }
+        }
+        shardIdsByLane.forEach((lane, ids) -> idleCursors.add(
+                ids.size() == 1 ? new Cursor(ids.getInt(0), range) : new GroupCursor(lane, ids.toIntArray(), range)));
     }
 
     /** Creates a source of the single keys that {@link #addKey} adds before the first fetch. See {@link ScanRequest#storageId}. */
@@ -154,17 +177,56 @@ final class TableRowSource implements RowSource {
         }
     }
 
+    private int getFirstPageBytes() {
+        return Math.min(ScanRequest.SMALL_PAGE_BYTES, scans.prefetch().pageBytes());
+    }
+
+    /** One key range on several shards of a lane, until their common first page. What that leaves gets a cursor per shard. */
+    private final class GroupCursor extends Cursor {
+        private final Address lane;
+        private final int[] shardIds;
+        private final KeyRange range;
+        private final int slotCount;
+
+        GroupCursor(Address lane, int[] shardIds, KeyRange range) {
+            super(shardIds[0], range);
+            this.lane = lane;
+            this.shardIds = shardIds;
+            this.range = range;
+            slotCount = Math.min(shardIds.length, SMALL_PAGES_PER_FULL_PAGE);
+            pageBytes = Math.min(shardIds.length * getFirstPageBytes(), ShardScanner.DEFAULT_PAGE_BYTES);
+        }
+
+        @Override
+        void requestPage() {
+            var group = new GroupScanRequest(scans.cut(), shardIds, startRequest(getFirstPageBytes(), slotCount));
+            call = scans.scanner().fetchGroupPage(lane, group, this::onGroupPage, request::fail);
+        }
+
+        private void onGroupPage(GroupScanPage response) {
+            bufferPage(response.page(), slotCount);
+            int[] unreadIds = response.unreadShardIds();
+            for (int i = 0; i < unreadIds.length; i++) {
+                Cursor cursor = new Cursor(unreadIds[i], range);
+                if (i == 0 && response.page().nextKey() != null) {
+                    cursor.continueAt(response.page().nextKey());
+                }
+                idleCursors.add(cursor);
+            }
+            deliverPage();
+        }
+    }
+
     /** The unread part of one key range on one shard. */
-    private final class Cursor {
+    private class Cursor {
         private final int shardId;
         private byte[] fromKey;
         private byte[] toKey;
-        private int pageBytes =
-                Math.min(ScanRequest.SMALL_PAGE_BYTES, scans.prefetch().pageBytes());
+        int pageBytes = getFirstPageBytes();
         private long rowCount;
         private boolean isWide;
         private int maxRowBytes = MAX_NARROW_ROW_BYTES;
-        private Cancellable call = Cancellable.NONE;
+        Cancellable call = Cancellable.NONE;
 
         Cursor(int shardId, KeyRange range) {
             this.shardId = shardId;
@@ -204,16 +266,19 @@ final class TableRowSource implements RowSource {
         }
 
         void requestPage() {
-            Cut cut = scans.cut();
-            var message = new ScanRequest(cut, shardId, storageId, fromKey, toKey, pageBytes, access, fragment);
-            int slotCount = message.isSmall() ? 1 : SMALL_PAGES_PER_FULL_PAGE;
-            freeSlotCount -= slotCount;
-            activeCursors.add(this);
+            int slotCount = pageBytes <= ScanRequest.SMALL_PAGE_BYTES ? 1 : SMALL_PAGES_PER_FULL_PAGE;
             call = scans.scanner()
                     .fetchPage(
-                            message.withMaxRowBytes(maxRowBytes),
+                            startRequest(pageBytes, slotCount),
                             page -> onPage(page, slotCount),
                             failure -> onFailure(failure, slotCount));
+        }
+
+        final ScanRequest startRequest(int maxBytes, int slotCount) {
+            freeSlotCount -= slotCount;
+            activeCursors.add(this);
+            return new ScanRequest(scans.cut(), shardId, storageId, fromKey, toKey, maxBytes, access, fragment)
+                    .withMaxRowBytes(maxRowBytes);
         }
 
         private void onFailure(ShardMessage.ScanFailure failure, int slotCount) {
@@ -232,21 +297,29 @@ final class TableRowSource implements RowSource {
             deliverPage();
         }
 
-        private void onPage(ScanPage page, int slotCount) {
+        final void bufferPage(ScanPage page, int slotCount) {
             activeCursors.remove(this);
             pageMemory.shrink(pageBytes);
             pageMemory.forceGrow(isWide ? 0 : page.packedRows().length);
             pages.add(new BufferedPage(page.packedRows(), slotCount, isWide));
             rowCount += page.rowCount();
             scans.onRowsScanned().accept(page.scannedRowCount());
+        }
+
+        final void continueAt(byte[] nextKey) {
+            if (access == ScanRequest.Access.BACKWARD) {
+                toKey = nextKey;
+            } else {
+                fromKey = nextKey;
+            }
+            pageBytes =
+                    Math.min(PAGE_GROWTH_FACTOR * pageBytes, scans.prefetch().pageBytes());
+        }
+
+        private void onPage(ScanPage page, int slotCount) {
+            bufferPage(page, slotCount);
             if (page.nextKey() != null && rowCount < rowLimitPerRange) {
-                if (access == ScanRequest.Access.BACKWARD) {
-                    toKey = page.nextKey();
-                } else {
-                    fromKey = page.nextKey();
-                }
-                pageBytes = Math.min(
-                        PAGE_GROWTH_FACTOR * pageBytes, scans.prefetch().pageBytes());
+                continueAt(page.nextKey());
                 (isWide ? idleWideCursors : idleCursors).addFirst(this);
             }
             deliverPage();

@@ -1,10 +1,8 @@
 package io.lockstep.shard.scan;
 
-import io.lockstep.protocol.shard.ScanPage;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
 import io.lockstep.runtime.Message;
-import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.runtime.work.BackgroundScheduler;
 import io.lockstep.runtime.work.WorkMeter;
@@ -14,10 +12,7 @@ import io.lockstep.shard.change.StorageKeys;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.executor.FragmentExecution;
-import io.lockstep.sql.plan.ScanFragment;
 import io.lockstep.sql.type.ValueCosts;
-import io.lockstep.storage.ByteSlice;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.ScannedEntry;
 import io.lockstep.storage.StateSnapshot;
@@ -26,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one page of a table from a snapshot and the changes, oldest first, that replace its rows. It blocks. */
@@ -44,9 +40,7 @@ final class PageReader {
     private final ScanRequest request;
     private final boolean isBackward;
     private final int maxBytes;
-    private final ByteWriter rows = new ByteWriter();
-    private @Nullable FragmentExecution fragment;
-    private int rowCount;
+
     private int scannedRowCount;
     private int scannedBytes;
     private final int maxRowBytes;
@@ -76,8 +70,21 @@ final class PageReader {
     }
 
     Message readPage() {
-        return Objects.requireNonNullElse(
-                WorkMeter.tryWithinBudget(WorkMeter.BLOCKING_BUDGET_UNITS, this::readRows), EXCEEDS_WORK_BUDGET);
+        return readWithinBudget(request, this::readRows);
+    }
+
+    /** Returns the result of {@code read}, the failure of its fragment, or {@link #EXCEEDS_WORK_BUDGET}. */
+    static Message readWithinBudget(ScanRequest request, Supplier<Message> read) {
+        Message response = WorkMeter.tryWithinBudget(WorkMeter.BLOCKING_BUDGET_UNITS, () -> {
+            try {
+                return read.get();
+            } catch (StorageException e) {
+                throw e;
+            } catch (RuntimeException | StackOverflowError e) {
+                return convertFailure(request, e);
+            }
+        });
+        return Objects.requireNonNullElse(response, EXCEEDS_WORK_BUDGET);
     }
 
     static Message convertFailure(ScanRequest request, Throwable failure) {
@@ -86,32 +93,27 @@ final class PageReader {
     }
 
     private Message readRows() {
-        try {
-            fragment =
-                    request.fragment() == null ? null : new FragmentExecution(ScanFragment.decode(request.fragment()));
-            scanRows();
-            if (scannedBytes == 0 && refusedRowBytes > 0) {
-                return refusedRowBytes <= request.maxRowBytes()
-                        ? STARTS_WITH_WIDE_ROW
-                        : new ShardMessage.ScanFailure(
-                                new SqlError(
-                                        SqlState.OUT_OF_MEMORY,
-                                        "row of " + refusedRowBytes + " bytes exceeds the scan's limit of "
-                                                + request.maxRowBytes() + " bytes"),
-                                refusedRowBytes);
-            }
-            byte[] nextKey = getNextKey();
-            return fragment == null
-                    ? new ScanPage(rows.toByteArray(), rowCount, scannedRowCount, nextKey)
-                    : new ScanPage(fragment.finishPage(), fragment.getOutputRowCount(), scannedRowCount, nextKey);
-        } catch (StorageException e) {
-            throw e;
-        } catch (RuntimeException | StackOverflowError e) {
-            return convertFailure(request, e);
+        PageRows rows = PageRows.createForShard(request.fragment());
+        scanRows(rows);
+        if (scannedBytes == 0 && refusedRowBytes > 0) {
+            return refusedRowBytes <= request.maxRowBytes()
+                    ? STARTS_WITH_WIDE_ROW
+                    : new ShardMessage.ScanFailure(
+                            new SqlError(
+                                    SqlState.OUT_OF_MEMORY,
+                                    "row of " + refusedRowBytes + " bytes exceeds the scan's limit of "
+                                            + request.maxRowBytes() + " bytes"),
+                            refusedRowBytes);
         }
+        return rows.finishPage(scannedRowCount, getNextKey());
     }
 
-    private void scanRows() {
+    int getScannedRowCount() {
+        return scannedRowCount;
+    }
+
+    /** Adds the rows of the request's range to {@code rows}, up to {@link #getNextKey}. */
+    void scanRows(PageRows rows) {
         byte[] from = toStorageKey(request.fromKey());
         if (request.access() == ScanRequest.Access.ONE_KEY) {
             OverlayScan.run(
@@ -120,7 +122,7 @@ final class PageReader {
                     from,
                     KeyCodec.getSuccessor(from),
                     false,
-                    this::addRow);
+                    entry -> addRow(entry, rows));
         } else {
             OverlayScan.Base stored = OverlayScan.Base.of(snapshot, request.isSmall());
             OverlayScan.run(
@@ -129,7 +131,7 @@ final class PageReader {
                     from,
                     toStorageKey(request.toKey()),
                     isBackward,
-                    this::addRow);
+                    entry -> addRow(entry, rows));
         }
     }
 
@@ -140,12 +142,12 @@ final class PageReader {
         }
     }
 
-    private boolean acceptsLength(int length) {
+    private boolean acceptsLength(int length, PageRows rows) {
         if (length > maxRowBytes) {
             refusedRowBytes = length;
             return false;
         }
-        if (isFull()) {
+        if (scannedBytes >= maxBytes || rows.isFull()) {
             return false;
         }
         if (length > LargeArrays.MIN_BYTES && WorkMeter.getCurrent().isInComputation()) {
@@ -155,25 +157,18 @@ final class PageReader {
         return true;
     }
 
-    private boolean addRow(ScannedEntry entry) {
-        if (!acceptsLength(entry.getValueLength())) {
+    private boolean addRow(ScannedEntry entry, PageRows rows) {
+        if (!rows.needsRow(entry)) {
+            return false;
+        }
+        if (!acceptsLength(entry.getValueLength(), rows)) {
             unreadKey = entry.getKey().toByteArray();
             return false;
         }
         BackgroundScheduler.yieldIfDue(++scannedRowCount);
-        ByteSlice row = entry.getValue();
-        scannedBytes += 1 + row.length();
-        if (fragment != null) {
-            fragment.addRow(row.array(), row.offset(), row.length());
-        } else {
-            rows.writeLengthPrefixed(row.array(), row.offset(), row.length());
-            rowCount++;
-        }
+        scannedBytes += 1 + entry.getValueLength();
+        rows.addRow(entry);
         return true;
-    }
-
-    private boolean isFull() {
-        return scannedBytes >= maxBytes || (fragment != null && fragment.isFull());
     }
 
     private byte[] toStorageKey(byte[] primaryKey) {
@@ -182,7 +177,7 @@ final class PageReader {
                 : StorageKeys.forRow(request.shardId(), request.storageId(), primaryKey);
     }
 
-    private byte @Nullable [] getNextKey() {
+    byte @Nullable [] getNextKey() {
         if (unreadKey == null) {
             return null;
         }

@@ -12,6 +12,7 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads small pages at an index that the store has not passed yet, from the store and the unwritten entries. On a busy
@@ -19,6 +20,23 @@ import java.util.function.Consumer;
  */
 final class RecentPageReader {
     private static final int MAX_RUNNING_READS = 256;
+
+    /** What a read needs besides a snapshot of the store, which must be opened in the same task of the loop. */
+    record Input(ScanRequest request, TableEdgeCache edges, Object storeVersion, List<ChangeView> changes) {
+        /** Returns null if the table has been dropped. Blocks. */
+        @Nullable
+        PageReader openReader(StateSnapshot snapshot) {
+            TableEdge edge = edges.findEdge(storeVersion, request);
+            if ((edge == null || !edge.isComplete()) && PageReader.isTableDropped(snapshot, request)) {
+                return null;
+            }
+            if (edge == null && TableEdgeCache.isWorthCaching(request)) {
+                edge = new TableEdge(OverlayScan.Base.of(snapshot, /* fillsCache= */ true), request);
+                edges.putEdge(storeVersion, request, edge);
+            }
+            return new PageReader(snapshot, edge, changes, request, false);
+        }
+    }
 
     private final ShardStore store;
     private final TableEdgeCache edges;
@@ -42,23 +60,30 @@ final class RecentPageReader {
      */
     boolean tryScan(
             AppliedState state, ScanRequest request, List<ChangeView> preparedChanges, Consumer<Message> responder) {
-        if (!request.isSmall() || request.index() < state.capturedIndex() || runningReadCount == MAX_RUNNING_READS) {
-            return false;
-        }
-        List<ChangeView> changes = new ArrayList<>(state.unwrittenChanges().listViewsThrough(request.index()));
-        changes.addAll(preparedChanges);
+        Input input = runningReadCount == MAX_RUNNING_READS ? null : captureInput(state, request, preparedChanges);
         // Without writes, one pinned state serves many queries.
-        if (changes.isEmpty() && !TableEdgeCache.isWorthCaching(request)) {
+        if (input == null || (input.changes.isEmpty() && !TableEdgeCache.isWorthCaching(request))) {
             return false;
         }
         StateSnapshot snapshot = store.data().openSnapshot();
-        Object version = getStoreVersion(state);
+
         runningReadCount++;
-        store.smallScanReads().submit(() -> readPage(snapshot, version, changes, request), page -> {
+        store.smallScanReads().submit(() -> readPage(snapshot, input), page -> {
             runningReadCount--;
             responder.accept(page);
         });
         return true;
+    }
+
+    /** Returns null unless {@code request} is small, and the store has not passed its index, which {@code state} has applied. */
+    @Nullable
+    Input captureInput(AppliedState state, ScanRequest request, List<ChangeView> preparedChanges) {
+        if (!request.isSmall() || request.index() < state.capturedIndex()) {
+            return null;
+        }
+        List<ChangeView> changes = new ArrayList<>(state.unwrittenChanges().listViewsThrough(request.index()));
+        changes.addAll(preparedChanges);
+        return new Input(request, edges, getStoreVersion(state), changes);
     }
 
     /**
@@ -77,17 +102,10 @@ final class RecentPageReader {
         return storeVersion;
     }
 
-    private Message readPage(StateSnapshot snapshot, Object version, List<ChangeView> changes, ScanRequest request) {
+    private static Message readPage(StateSnapshot snapshot, Input input) {
         try (snapshot) {
-            TableEdge edge = edges.findEdge(version, request);
-            if ((edge == null || !edge.isComplete()) && PageReader.isTableDropped(snapshot, request)) {
-                return new ShardMessage.ScanRefusal(true);
-            }
-            if (edge == null && TableEdgeCache.isWorthCaching(request)) {
-                edge = new TableEdge(OverlayScan.Base.of(snapshot, /* fillsCache= */ true), request);
-                edges.putEdge(version, request, edge);
-            }
-            return new PageReader(snapshot, edge, changes, request, false).readPage();
+            PageReader reader = input.openReader(snapshot);
+            return reader == null ? new ShardMessage.ScanRefusal(true) : reader.readPage();
         }
     }
 }

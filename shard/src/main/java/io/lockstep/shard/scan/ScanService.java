@@ -85,6 +85,19 @@ public final class ScanService {
                 () -> responder.accept(new ScanRefusal(false)));
     }
 
+    /** Returns whether the index of {@code request} has been applied. If not, the next pass of the loop usually applies it. */
+    boolean tryReachIndex(ScanRequest request) {
+        if (!closed && request.index() > group.commitIndex()) {
+            group.markCommitted(new LogPosition(request.term(), request.index()));
+        }
+        return isReadableAt(request.index());
+    }
+
+    /** Returns null if {@code request}, which has no committed prepares, needs {@link #scan}. */
+    RecentPageReader.@Nullable Input captureInput(ScanRequest request) {
+        return isReadableAt(request.index()) ? recentPages.captureInput(state.get(), request, List.of()) : null;
+    }
+
     private void scanApplied(ScanRequest request, Consumer<Message> responder) {
         PinKey key = new PinKey(request.index(), request.committedPrepares());
         PinnedState pin = findOpenPin(key);

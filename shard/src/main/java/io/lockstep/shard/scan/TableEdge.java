@@ -7,6 +7,8 @@ import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.ScannedEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -19,6 +21,8 @@ final class TableEdge {
 
     private static final int OVERHEAD_BYTES = 128;
     private static final int OVERHEAD_BYTES_PER_ROW = 48;
+
+    private static final Comparator<byte[]> KEY_ORDER = Arrays::compareUnsigned;
 
     private final List<byte[]> keys = new ArrayList<>();
     private final List<byte[]> rows = new ArrayList<>();
@@ -52,18 +56,13 @@ final class TableEdge {
 
     /** Visits the rows in {@code [from, to)} in this edge's direction, and continues in {@code store} after the last. */
     void scan(OverlayScan.Base store, byte[] from, byte[] to, Predicate<ScannedEntry> visitor) {
-        for (int index = 0; index < keys.size(); index++) {
-            byte[] key = keys.get(index);
-            boolean isBelowRange = Arrays.compareUnsigned(key, from) < 0;
-            boolean isAboveRange = !isBelowRange && Arrays.compareUnsigned(key, to) >= 0;
-            if (isBackward ? isBelowRange : isAboveRange) {
-                return;
-            }
-            if (!isBelowRange && !isAboveRange && !visitor.test(ScannedEntry.of(key, rows.get(index)))) {
+        int endIndex = countKeysBefore(isBackward ? from : to);
+        for (int index = countKeysBefore(isBackward ? to : from); index < endIndex; index++) {
+            if (!visitor.test(ScannedEntry.of(keys.get(index), rows.get(index)))) {
                 return;
             }
         }
-        if (isComplete) {
+        if (isComplete || endIndex < keys.size()) {
             return;
         }
         if (keys.isEmpty()) {
@@ -74,6 +73,12 @@ final class TableEdge {
             byte[] next = KeyCodec.getSuccessor(keys.getLast());
             store.scan(Arrays.compareUnsigned(next, from) > 0 ? next : from, to, false, visitor);
         }
+    }
+
+    /** Returns the number of keys below {@code bound}, or in a backward edge of those that are not. */
+    private int countKeysBefore(byte[] bound) {
+        int index = Collections.binarySearch(keys, bound, isBackward ? KEY_ORDER.reversed() : KEY_ORDER);
+        return index < 0 ? -index - 1 : index + (isBackward ? 1 : 0);
     }
 
     private boolean tryAddRow(ScannedEntry entry) {

@@ -47,12 +47,22 @@ public final class FragmentExecution {
 
     /** Consumes the row in a range of {@code bytes}. May throw {@link SqlException}. */
     public void addRow(byte[] bytes, int start, int length) {
-        Object[] row = decoder.decodeRow(bytes, start, length);
-        // Decoding a long numeric records work, which takes effect only at a charge.
-        WorkMeter.chargeWork(0);
+        Object[] row = decodeRow(bytes, start, length);
         if (filter.test(row, context)) {
             reducer.addRow(row, bytes, start, length);
         }
+    }
+
+    /** Returns whether the row passes the filter, without consuming it. May throw {@link SqlException}. */
+    public boolean matchesRow(byte[] bytes, int start, int length) {
+        return filter.test(decodeRow(bytes, start, length), context);
+    }
+
+    private Object[] decodeRow(byte[] bytes, int start, int length) {
+        Object[] row = decoder.decodeRow(bytes, start, length);
+        // Decoding a long numeric records work, which takes effect only at a charge.
+        WorkMeter.chargeWork(0);
+        return row;
     }
 
     /** Returns whether the page must end before the next row. */
