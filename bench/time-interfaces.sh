@@ -116,7 +116,9 @@ measure insert-32-connections-1-key run_script 32 prepared "${insert/:id/:client
 measure interactive-transaction run_script 32 prepared \
   "BEGIN;\nSELECT * FROM customers WHERE customer_id = :id FOR UPDATE;\n$insert\nCOMMIT;"
 measure batch-of-100 run_script 4 prepared "\\\\startpipeline\n$batch\\\\endpipeline"
-measure jdbc-batch-rows "$("$root/bin/find-jdk")/bin/java" -cp "$root/cli/target/lib/*" "$root/bench/JdbcBatches.java" "$url"
+jdbc_batches=("$("$root/bin/find-jdk")/bin/java" -cp "$root/cli/target/lib/*" "$root/bench/JdbcBatches.java" "$url")
+measure jdbc-batch-rows "${jdbc_batches[@]}" true
+measure jdbc-transaction-rows "${jdbc_batches[@]}" false
 measure table-scan-rows repeat_scan "$order_count" 'SELECT count(*) FROM orders WHERE quantity > 1'
 measure table-group-rows repeat_scan "$order_count" 'SELECT seller_id, avg(paid_cents) FROM orders GROUP BY 1'
 measure table-top-rows repeat_scan "$order_count" 'SELECT * FROM orders ORDER BY paid_cents DESC LIMIT 10'

@@ -46,6 +46,7 @@ public final class PreparedQuery {
 
     private final Catalog catalog;
     private final Plan plan;
+    private final boolean isClientQuery;
     private final boolean scansAllShards;
     private final List<Plan.Scan> storedScans;
     private final List<Table> scannedTables;
@@ -68,11 +69,17 @@ public final class PreparedQuery {
     private final Evaluator @Nullable [] singleRowOutputs;
 
     public PreparedQuery(Catalog catalog, Plan boundPlan) {
-        this(catalog, boundPlan, /* isCursor= */ false);
+        this(catalog, boundPlan, /* isClientQuery= */ false, /* isCursor= */ false);
+    }
+
+    /** Prepares a query whose rows go to the client. */
+    public static PreparedQuery createForClient(Catalog catalog, Plan boundPlan, boolean isCursor) {
+        return new PreparedQuery(catalog, boundPlan, /* isClientQuery= */ true, isCursor);
     }
 
     /** A read of one view chooses its cut with its first page, but a cursor must do so when it is opened. */
-    public PreparedQuery(Catalog catalog, Plan boundPlan, boolean isCursor) {
+    private PreparedQuery(Catalog catalog, Plan boundPlan, boolean isClientQuery, boolean isCursor) {
+        this.isClientQuery = isClientQuery;
         this.catalog = catalog;
         this.plan = ExtremeRewriter.rewrite(boundPlan);
         storedScans = Plans.getScans(plan).stream()
@@ -228,7 +235,9 @@ public final class PreparedQuery {
 
     private CutCoverage chooseCoverage(Session session) {
         if (scansAllShards) {
-            return CutCoverage.ALL_SHARDS;
+            return isClientQuery && session.freshness().canScanAtConfirmedCut(catalog.version())
+                    ? CutCoverage.ACKNOWLEDGED_WRITES
+                    : CutCoverage.ALL_SHARDS;
         }
         // The later statements of a transaction that holds this cut may read views.
         return scannedTables.size() == storedScans.size()

@@ -79,7 +79,8 @@ final class CompiledStatement {
         Command.Query queryCommand = findQuery(bound.command());
         this.query = queryCommand == null
                 ? null
-                : new PreparedQuery(catalog, queryCommand.plan(), bound.command() instanceof Command.DeclareCursor);
+                : PreparedQuery.createForClient(
+                        catalog, queryCommand.plan(), bound.command() instanceof Command.DeclareCursor);
         // A page read chooses its index on the loop, which takes too long for a statement of this size.
         boolean isLarge = WorkMeter.getCurrent().isInComputation()
                 && WorkMeter.getCurrent().getTotalUnits() > WorkMeter.BLOCKING_BUDGET_UNITS;

@@ -158,7 +158,7 @@ final class ActivitySimulationTest extends ScriptedSimulationBase {
 
         assertThat(
                         operator.execute(
-                                "EXPLAIN ANALYZE SELECT DISTINCT balance / 100 FROM accounts WHERE balance < 100 OR id = 5 ORDER BY 1"))
+                                "EXPLAIN ANALYZE SELECT balance FROM accounts WHERE balance < 100 OR id = 5 ORDER BY 1 OFFSET 1"))
                 .contains("Table Scan on accounts", "Rows Received from accounts: 2;Rows: 1;Execution Time: ");
         assertThat(operator.execute("EXPLAIN (ANALYZE) UPDATE accounts SET balance = 9 WHERE id = 2"))
                 .contains("Update on accounts", "Rows: 1;");

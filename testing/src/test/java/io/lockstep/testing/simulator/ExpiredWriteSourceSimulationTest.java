@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.shard.ScanPage;
 import io.lockstep.protocol.shard.ShardMessage;
+import io.lockstep.runtime.Message;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.simulation.SimulatedNetwork;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,7 +53,8 @@ class ExpiredWriteSourceSimulationTest extends ScriptedSimulationBase {
 
     private String queryWithExpiredCut(String sql) {
         simulation.network().setInterceptor((_, _, message) -> {
-            if (message instanceof RpcEndpoint.Response(long callId, ScanPage _)) {
+            if (message instanceof RpcEndpoint.Response(long callId, Message body)
+                    && (body instanceof ScanPage || body instanceof ShardMessage.GroupScanPage)) {
                 refusalCount++;
                 return new RpcEndpoint.Response(callId, new ShardMessage.ScanRefusal(/* expired= */ true));
             }

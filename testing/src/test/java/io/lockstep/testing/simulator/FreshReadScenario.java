@@ -159,7 +159,8 @@ final class FreshReadScenario {
                             ? new Statement(
                                     "SELECT id, version FROM versions WHERE id = $1",
                                     simulation.random().nextInt(COUNTER_COUNT))
-                            : new Statement("SELECT id, max(version) FROM versions GROUP BY id"));
+                            : new Statement("SELECT id, max(version) FROM "
+                                    + simulation.drawElement(List.of("versions", "counters")) + " GROUP BY id"));
         }
         if (simulation.drawBoolean(0.2)) {
             statements.addFirst(new Statement("BEGIN READ ONLY"));

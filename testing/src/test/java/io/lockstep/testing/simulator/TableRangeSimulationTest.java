@@ -62,5 +62,22 @@ class TableRangeSimulationTest extends ScriptedSimulationBase {
                                 .limit(limit)
                                 .map(row -> row.getKey() + "," + row.getValue())
                                 .collect(joining(";")));
+
+        String filtered = "SELECT id FROM items WHERE version % 2 = 0 ORDER BY id " + (isDescending ? "DESC" : "ASC")
+                + " LIMIT " + limit + " OFFSET 2";
+        assertThat(session.execute(filtered))
+                .as(filtered)
+                .isEqualTo((isDescending ? versionsById.descendingMap() : versionsById)
+                        .entrySet().stream()
+                                .filter(row -> row.getValue() % 2 == 0)
+                                .skip(2)
+                                .limit(limit)
+                                .map(row -> row.getKey().toString())
+                                .collect(joining(";")));
+        assertThat(session.execute("SELECT count(*), sum(version) FROM items"))
+                .isEqualTo(versionsById.size() + ","
+                        + versionsById.values().stream()
+                                .mapToInt(Integer::intValue)
+                                .sum());
     }
 }
