@@ -63,11 +63,26 @@ A write is refused before its commit while the gateway has lost the controller. 
 Three local nodes served 2,000 operations a second, through the two that did not lead the controller, when its leader failed. No request failed. The slowest page took 176, 148 and 42 ms after a
 kill, and 1,049, 1,040 and 975 ms after a pause. The slowest write took about as long.
 
+## A pipeline waited one and a half times
+
+At half the full load on 24 machines, pages took 53 ms at the median under `latest`, but the unpipelined token reads 23. A read's start was the time of its dispatch. So the reads that arrived
+while one waited for its view began a whole wait of their own. A page read that follows another now begins at its arrival (`ArrivalTimes`), and a node keeps its last 256 confirmations instead of five.
+
+| In the simulator, with a view that lags by 300 ms | Mean; p99 of a pipelined read, ms |
+| --- | --- |
+| From the dispatch | 426; 566 |
+| From the arrival | 297; 380 |
+
+With a bound of 0 a node asks only when a read waits for it, so a lone connection gains nothing.
+
+**The write's 135 ms there are mostly not ours to remove.** A write's wait and a later read's wait together cannot be shorter than the commit and the time to visibility, which took 23 and 56 ms under `session`.
+The bound only divides that sum. Releasing a write once every gateway has applied its cut would approach it, but makes each write wait for the slowest of them. We did not build that.
+
 ## What it does not promise
 
 Only acknowledged writes are covered. A table read may see a commit that a later view read on another connection misses, while its writer still waits.
-`TransferSimulationTest` had required that of `latest`, and still does on `session` clusters. Scans of tables still ask every shard: constraint checks need
-unacknowledged commits too, and the round is about 15% of a scan's CPU time.
+`TransferSimulationTest` had required that of `latest`, and still does on `session` clusters. Constraint checks need
+unacknowledged commits too, so they ask every shard. [A client's scan](small-table-scans.md#one-request-per-lane) mostly does not.
 
 ## Checks
 

@@ -36,3 +36,19 @@ One request per node would remove some of it, and only an index that keeps the r
 
 A later profile of the filtered count found four parts of 7 to 15% each: the round in which every shard confirms its position, the store's snapshots, decoding the fragment, and compiling it.
 Removing all four would leave these queries at about ten times PostgreSQL's CPU time, so none was built. An order of magnitude needs a per-table version in each shard's report, with which a gateway could reuse a small table's rows across cuts.
+
+## One request per lane
+
+Those four parts were all per shard, and so were the request, its timers and the rows that the gateway discards. One change removes them together.
+
+| Option | Verdict |
+| --- | --- |
+| The gateway keeps a small table, and checks a version per shard | Not built. It needs a hook in the write path and its own memory, and gains nothing for a table that changes or is large |
+| A batch of the 64 requests, with a page each | Keeps the cursors, the partial results and the 1,280 rows of a page of 20 |
+| **One request per shard lane, with one snapshot, one compiled fragment and one result** (`GroupScanService`) | Has no state. With a limit, the last row so far bounds the scan of the next shard, so by arithmetic a page of 20 reads about 100 rows |
+
+The lane stops at the first shard with more than a small page, and skips a shard that is behind or has a committed prepare. Those get their own requests, so a large scan loses one round trip and repeats no work.
+
+The round in which all shards confirm their positions was then 45% of the profile. Under `latest`, the controller's confirmed cut already covers every acknowledged write, which is what the manual promises. We first meant to
+drop the round there. But the catalog shows a transaction's DDL before its rows are acknowledged, a row lock passes on before the acknowledgement too, and a commit whose acknowledgement was lost could stay hidden for as long
+as its shard made no report. So a client's query skips the round only if its transaction has no write or row lock, and its node has made one for the same catalog version within 100 ms.

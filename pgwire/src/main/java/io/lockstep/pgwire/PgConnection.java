@@ -57,7 +57,7 @@ public final class PgConnection implements ConnectionHandler {
     private @Nullable CopyInHandler copyHandler;
     private @Nullable Runnable drainListener;
     private @Nullable Runnable idleListener;
-    private long receivedByteCount;
+    private final ArrivalTimes arrivals = new ArrivalTimes();
     private int messageType;
     private int remainingTurnMessages;
     private long turnEndUnits;
@@ -104,12 +104,17 @@ public final class PgConnection implements ConnectionHandler {
     }
 
     public long getReceivedByteCount() {
-        return receivedByteCount;
+        return arrivals.getEndOffset();
     }
 
     /** Returns how many of the received bytes belong to the current message and to earlier ones. */
     public long getDispatchedByteCount() {
-        return receivedByteCount - input.size();
+        return arrivals.getEndOffset() - input.size();
+    }
+
+    /** Returns the arrival that completed the current message. */
+    public ArrivalTimes.Arrival findArrival() {
+        return arrivals.findArrival(getDispatchedByteCount());
     }
 
     /** Stops dispatching messages until {@link #resume}. */
@@ -236,7 +241,7 @@ public final class PgConnection implements ConnectionHandler {
     public void onData(ByteBuf bytes) {
         try {
             if (!isClosed) {
-                receivedByteCount += bytes.readableBytes();
+                arrivals.addArrival(bytes.readableBytes(), loop.nowNanos(), getDispatchedByteCount());
                 input.append(bytes);
             }
         } finally {

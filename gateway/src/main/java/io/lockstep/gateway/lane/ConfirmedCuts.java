@@ -20,7 +20,9 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Polls the controller for its latest cut while this node has reads under {@code latest}. Thread-safe. See {@link ReadFreshness}. */
 public final class ConfirmedCuts {
-    private static final int MAX_CONFIRMATION_COUNT = ReadFreshness.CONFIRMATIONS_PER_BOUND + 2;
+    /** A pipelined read may use one from the time of its arrival. These cover about a second under load. */
+    private static final int MAX_CONFIRMATION_COUNT = 256;
+
     private static final long REQUEST_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
     /** With a staleness bound, polling continues for this long after the last read. */
@@ -74,12 +76,12 @@ public final class ConfirmedCuts {
      * most likely to have applied that one, or {@link Token#NO_CUT}.
      */
     public long findCut(long startNanos) {
-        for (Confirmation confirmation : confirmations) {
-            if (confirmation.expiryNanos >= startNanos) {
-                return confirmation.cutNumber;
-            }
+        Confirmation[] current = confirmations;
+        long cutNumber = Token.NO_CUT;
+        for (int index = current.length - 1; index >= 0 && current[index].expiryNanos >= startNanos; index--) {
+            cutNumber = current[index].cutNumber;
         }
-        return Token.NO_CUT;
+        return cutNumber;
     }
 
     /** Returns the latest time for which {@link #findCut} succeeds. */

@@ -7,6 +7,7 @@ import io.lockstep.gateway.lane.ConfirmedCuts;
 import io.lockstep.gateway.lane.ConfirmedCuts.ShardRound;
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.token.Token;
+import io.lockstep.pgwire.ArrivalTimes.Arrival;
 import io.lockstep.protocol.cluster.ReadFreshness;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
@@ -52,15 +53,16 @@ public final class SessionFreshness {
 
     /** Makes the token cover what a read must see, apart from the positions that it already has. */
     public LoopFuture<Void> refreshToken() {
-        if (!readsLatest()) {
-            return LoopFuture.DONE;
-        }
+        return readsLatest() ? refreshTokenAsOf(lane.loop().nowNanos()) : LoopFuture.DONE;
+    }
+
+    private LoopFuture<Void> refreshTokenAsOf(long startNanos) {
         confirmedCuts.recordRead();
         if (!hasStatementStart || !session.token().reusesFreshness()) {
             hasStatementStart = true;
-            statementStartNanos = lane.loop().nowNanos();
+            statementStartNanos = startNanos;
         }
-        return addConfirmedCut(statementStartNanos);
+        return addConfirmedCut(statementStartNanos, /* waitedNanos= */ 0);
     }
 
     /**
@@ -83,7 +85,10 @@ public final class SessionFreshness {
         return refreshToken();
     }
 
-    /** Like {@link #refreshToken}, but once for all consecutive page reads that have already arrived. */
+    /**
+     * Like {@link #refreshToken}, but a page read that follows another began when it arrived, and shares that time with the
+     * others of its packet. So the time that it has queued counts toward its wait.
+     */
     public LoopFuture<Void> refreshTokenForPage() {
         if (session.connection().getDispatchedByteCount() <= freshInputOffset) {
             confirmedCuts.recordRead();
@@ -92,8 +97,12 @@ public final class SessionFreshness {
         if (!readsLatest()) {
             return LoopFuture.DONE;
         }
-        long inputOffset = session.connection().getReceivedByteCount();
-        LoopFuture<Void> refresh = refreshToken();
+        Arrival arrival = freshInputOffset == 0
+                ? new Arrival(
+                        session.connection().getReceivedByteCount(), lane.loop().nowNanos())
+                : session.connection().findArrival();
+        long inputOffset = arrival.endOffset();
+        LoopFuture<Void> refresh = refreshTokenAsOf(arrival.timeNanos());
         if (!refresh.hasSucceeded()) {
             return refresh.thenRun(() -> freshInputOffset = inputOffset);
         }
@@ -163,7 +172,7 @@ public final class SessionFreshness {
         return expiry;
     }
 
-    private LoopFuture<Void> addConfirmedCut(long startNanos) {
+    private LoopFuture<Void> addConfirmedCut(long startNanos, long waitedNanos) {
         if (!getClusterFreshness().coversAcknowledgedWrites()) {
             return session.token().addCutOfAllShards();
         }
@@ -172,18 +181,18 @@ public final class SessionFreshness {
             session.token().importCut(cutNumber);
             return LoopFuture.DONE;
         }
+        long waitStartNanos = lane.loop().nowNanos() - waitedNanos;
         return session.cancellation()
                 .awaitOperation(lane.confirmationWaiters().awaitConfirmation(startNanos))
                 .thenCompose(isConfirmed -> {
-                    if (!isConfirmed
-                            && lane.loop().nowNanos() - startNanos
-                                    >= session.settings().waitTimeoutNanos()) {
+                    long elapsedNanos = lane.loop().nowNanos() - waitStartNanos;
+                    if (!isConfirmed && elapsedNanos >= session.settings().waitTimeoutNanos()) {
                         throw new SqlException(
                                         SqlState.LOCK_NOT_AVAILABLE,
                                         "lockstep.wait_timeout expired: the controller has not confirmed its latest cut")
                                 .withHint("Reads under lockstep.read_consistency = 'session' need no controller.");
                     }
-                    return addConfirmedCut(startNanos);
+                    return addConfirmedCut(startNanos, elapsedNanos);
                 });
     }
 

@@ -105,6 +105,26 @@ class LaggingIndexSimulationTest extends ScriptedSimulationBase {
         }
     }
 
+    @Test
+    void pipelinedReadUnderLatestWaitsForTheLagOnlyOnce() {
+        startClusterWithWriter(1);
+        openSession(0)
+                .execute("ALTER SYSTEM SET read_consistency = 'latest'", "ALTER SYSTEM SET staleness_bound_ms = 12");
+        delayOneIndex(300);
+        PageTraffic traffic = new PageTraffic(cluster);
+        traffic.startWriter(2);
+        traffic.requireFreshReads();
+        List<Map<String, Outcomes>> readers = List.of(traffic.startOpenLoopReader(0, PageTraffic.PIPELINED, ""));
+
+        runAndMeasure(readers, 2);
+
+        for (Outcomes outcomes : readers.getFirst().values()) {
+
+            assertThat(outcomes.errors).isEmpty();
+            assertThat(outcomes.latencies.getMean()).as("wait for the lag").isBetween(250.0, 330.0);
+        }
+    }
+
     private void startClusterWithWriter(int partitionCount) {
         startCluster(
                 SERVER_IDS.size() + 2,

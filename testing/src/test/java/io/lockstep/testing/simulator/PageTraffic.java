@@ -43,6 +43,10 @@ final class PageTraffic {
     private final SimulatedCluster cluster;
     private final Simulation simulation;
     private List<String> viewNames = VIEW_NAMES;
+    private Write lastWrite = new Write(0, 0);
+    private boolean requiresFreshReads;
+
+    private record Write(long itemId, long version) {}
 
     /** A distribution, in milliseconds. */
     static final class Latencies {
@@ -100,7 +104,18 @@ final class PageTraffic {
     /** Starts a connection that writes in a loop. */
     void startWriter(int nodeId) {
         SqlClient client = new SqlClient(cluster, nodeId);
-        repeat(onDone -> writeItem(client, drawItemId(), _ -> onDone.run()));
+        repeat(onDone -> {
+            long itemId = drawItemId();
+            writeItem(client, itemId, version -> {
+                lastWrite = new Write(itemId, version);
+                onDone.run();
+            });
+        });
+    }
+
+    /** Makes the open-loop readers read the last acknowledged write of this instance, and check that they see it. */
+    void requireFreshReads() {
+        requiresFreshReads = true;
     }
 
     /** Starts a connection that is one session, unless it {@code forgetsToken} before each read. */
@@ -129,13 +144,15 @@ final class PageTraffic {
         ArrayDeque<Consumer<SqlClient>> queuedReads = new ArrayDeque<>();
         repeat(onSent -> {
             String viewName = simulation.drawElement(viewNames);
-            long itemId = drawItemId();
+            Write required = requiresFreshReads ? lastWrite : new Write(drawItemId(), 0);
+            long itemId = required.itemId;
             long startNanos = simulation.nowNanos();
             var statement = new Statement("SELECT version FROM " + viewName + " WHERE id = $1", itemId);
             queuedReads.add(client -> client.executePipelined(statement, response -> {
                 record(outcomes.get(viewName).latencies, startNanos);
                 if (response.isSuccess()) {
                     long version = Long.parseLong(response.results().getLast().getFirst());
+                    checkState(version >= required.version, "P8: read version %s after %s", version, required);
                     Long seen = seenVersions
                             .computeIfAbsent(client, _ -> new HashMap<>())
                             .put(itemId, version);
