@@ -88,6 +88,7 @@ final class StageReplica implements OperatorResources {
         this.definition = definition;
         this.compiled = compiled;
         this.services = services;
+        minimumCopiedCut = definition.startCut().number();
         startStage();
     }
 
@@ -126,10 +127,8 @@ final class StageReplica implements OperatorResources {
         if (stage == null || stage.hasFailed()) {
             return;
         }
-        Dataflow dataflow = services.cluster().metadata().dataflows().get(definition.id());
         boolean isSlow = stage.getStepRunningNanos() > SECONDS.toNanos(SLOW_STEP_SECONDS)
-                && dataflow != null
-                && dataflow.state() == Dataflow.State.ACTIVE
+                && isActive()
                 && !stage.isInitialStep();
         publishStatus(
                 status.durableCut(),
@@ -235,11 +234,18 @@ final class StageReplica implements OperatorResources {
     private void startStage() {
         Cut startCut = definition.startCut();
         try {
-            // Shards may still have that history, but hundreds of dataflows that replay it at once never finish.
-            if (startCut.number() < services.cluster().metadata().retainedCut().number()
-                    && StageCheckpoint.read(services.stages().store(), id) == null) {
-                throw new InputUnavailableException(
-                        "it has no checkpoint, and its start cut " + startCut.number() + " has expired");
+            if (StageCheckpoint.read(services.stages().store(), id) == null) {
+                // Shards may still have that history, but hundreds of dataflows that replay it at once never finish.
+                if (startCut.number()
+                        < services.cluster().metadata().retainedCut().number()) {
+                    throw new InputUnavailableException(
+                            "it has no checkpoint, and its start cut " + startCut.number() + " has expired");
+                }
+                // A copy costs far less than repeating a finished build and all cuts since.
+                if (isActive() && copyAttemptCount < listLiveSiblings().size()) {
+                    copyFromSibling();
+                    return;
+                }
             }
             stage = new Stage(
                     id,
@@ -331,18 +337,14 @@ final class StageReplica implements OperatorResources {
     }
 
     private void downloadCheckpoint(Consumer<Boolean> onFinished) {
-        List<Integer> siblings = services.getReplicaNodeIds(definition.id(), id.partition()).stream()
-                .filter(nodeId -> nodeId != services.nodeId())
-                .toList();
+        // An attempt on a node that is down would delay the queued downloads by its timeouts.
+        List<Integer> liveSiblings = listLiveSiblings();
+        List<Integer> siblings = liveSiblings.isEmpty() ? listSiblings() : liveSiblings;
         if (siblings.isEmpty() || onDeleted != null) {
             onFinished.accept(false);
             return;
         }
-        // An attempt on a node that is down would delay the queued downloads by its timeouts.
-        List<Integer> liveSiblings =
-                siblings.stream().filter(services.cluster().metadata()::isLive).toList();
-        List<Integer> candidates = liveSiblings.isEmpty() ? siblings : liveSiblings;
-        Address sibling = Service.PROJECTOR.addressOn(candidates.get(copyAttemptCount++ % candidates.size()));
+        Address sibling = Service.PROJECTOR.addressOn(siblings.get(copyAttemptCount++ % siblings.size()));
         CheckpointDownload.start(
                 services.rpc(), sibling, services.stages().store(), id.toPrefix(), minimumCopiedCut, onFinished);
     }
@@ -355,8 +357,28 @@ final class StageReplica implements OperatorResources {
         isCopying = false;
         if (onDeleted != null) {
             delete(onDeleted);
+        } else if (!isComplete && status.failure() == null) {
+            // It tries the next sibling, or else scans the tables.
+            startStage();
         } else if (!isComplete) {
             services.loop().schedule(COPY_RETRY_NANOS, this::copyFromSibling);
         }
+    }
+
+    private List<Integer> listSiblings() {
+        return services.getReplicaNodeIds(definition.id(), id.partition()).stream()
+                .filter(nodeId -> nodeId != services.nodeId())
+                .toList();
+    }
+
+    private List<Integer> listLiveSiblings() {
+        return listSiblings().stream()
+                .filter(services.cluster().metadata()::isLive)
+                .toList();
+    }
+
+    private boolean isActive() {
+        Dataflow dataflow = services.cluster().metadata().dataflows().get(definition.id());
+        return dataflow != null && dataflow.state() == Dataflow.State.ACTIVE;
     }
 }
