@@ -45,7 +45,26 @@ Three nodes of 1g with eight loops each, all on one core of a busy machine. The 
 A read's budget counted only the rows that it saw. RocksDB now gives up after 512 deleted keys in a row, and deletions in the unwritten changes charge the work meter, so the read moves to another thread. Behind 1.8 million deleted
 rows a read took 1 s, while `SELECT 1` on the node's only loop took at most 4 ms.
 
-## What still blocks a loop
+## Large entries
 
-Proposing 900,000 rows takes 180 to 290 ms: 36% to encode them, 32% for the hash index of the unwritten changes, and 30% for the key filter and the row cache. The last part could become an invalidation. The others need the
-entry and its index to be built off the loop, and added as a segment of their own. A new leader also indexes all its unwritten changes in one task.
+Proposing 900,000 rows took 180 to 290 ms in one task: 36% to encode them, 32% for the hash index of the unwritten changes, and 30% for the key filter and the row cache. A new leader also indexed all its unwritten changes in one task.
+
+| Option | Verdict |
+| --- | --- |
+| Invalidate the key filter and the row cache | Saves only 30%, and the filter needs a new scan of the table |
+| Build the index off the loop, as a segment of its own | Only the last segment may hold proposals, which a change of leader discards |
+| Propose from another thread | The checks of references and of the catalog must hold at the moment of the proposal |
+| **Encode the changes off the loop, and index them in slices** | Chosen |
+
+The changes are encoded once their memory is reserved, so the proposal only copies them behind its header. `LeaderRows` then indexes 2,048 of them per task, while the shard's new requests wait in their order.
+No answer depends on that wait: a read that arrives by another path first runs the remaining slices, as slowly as before.
+
+One node with one event loop answered `SELECT 1` in a closed loop, while another session inserted 900,000 rows under one shard key value. The variants ran side by side on a 32-core virtual machine, three times with two insertions each.
+
+| | Longest `SELECT 1`, ms | The insertion, s |
+| --- | --- | --- |
+| Before | 204 to 341 | 2.1 to 2.3 |
+| Slices | 77 to 133 | 1.8 to 2.3 |
+| **And encoding off the loop** | 12 to 30 | 1.9 to 2.3 |
+
+We did not profile the rest. It includes that copy, and the doubling of the hash index. The gain for a new leader was not measured.

@@ -1,5 +1,7 @@
 package io.lockstep.shard;
 
+import io.lockstep.protocol.shard.ShardPlan;
+import io.lockstep.protocol.shard.ParameterBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.shard.ChangeStreamClient;
@@ -55,6 +57,35 @@ class LargeWriteTest {
                                 .getPool()
                                 .getReservedBytes()
                         == 0);
+    }
+
+    @Test
+    void requestsBehindAnEntryOfManyRowsSeeAllOfIt() {
+        ShardCluster large = new ShardCluster(
+                2, 256 << 20, "CREATE TABLE numbers (k bigint, id bigint, v bigint, PRIMARY KEY (k, id))");
+        ParameterBatch batch = new ParameterBatch();
+        LongStream.range(0, 131_072)
+                .forEach(id -> ShardCluster.addRow(batch, KeyCodec.encodeValue(1L), new Object[] {id}));
+        ShardPlan insert = large.prepare("INSERT INTO numbers VALUES (1, $1, 0)").plan();
+        assertThat(large.<ShardResult>await(callback -> large.submitBatch(insert, batch, callback)).error()).isNull();
+        String selectLast = "SELECT v FROM numbers WHERE k = 1 AND id = 131071";
+        String updateLast = "UPDATE numbers SET v = v + 1 WHERE k = 1 AND id = 131071";
+        // This puts the row into the leader's cache.
+        large.commit(1, updateLast);
+
+        List<ShardResult> results = new ArrayList<>();
+        for (String sql : List.of("UPDATE numbers SET v = v + 10 WHERE k = 1", updateLast)) {
+            large.clientRuntime.loop(0).execute(() -> large.submitTransaction(
+                    KeyCodec.encodeValue(1L), large.prepareAll(sql), ShardCluster.OPTIONS, results::add));
+        }
+        large.simulation.runUntil(() -> results.size() == 2, Duration.ofMinutes(1));
+        assertThat(results).allMatch(ShardResult::committed);
+        assertThat(large.query(1, selectLast)).containsExactly("[12]");
+
+        large.simulation.node(large.getLeaderId(1)).kill();
+        assertThat(large.fail(1, "INSERT INTO numbers VALUES (1, 131071, 0)").sqlState())
+                .isEqualTo(SqlState.UNIQUE_VIOLATION);
+        assertThat(large.query(1, "SELECT id, v FROM numbers WHERE k = 1 AND v <> 10")).containsExactly("[131071, 12]");
     }
 
     @Test

@@ -21,6 +21,9 @@ public final class ChangeBuffer {
     /** The cost of sorting, for the work meter. */
     public static final int SORT_UNITS_PER_CHANGE = 64;
 
+    /** Indexing this many changes takes under a millisecond. */
+    public static final int SLICE_CHANGE_COUNT = 2048;
+
     private static final int FIRST_PAGE_BYTES = 1 << 10;
     private static final int MAX_PAGE_BYTES = 64 << 10;
 
@@ -32,15 +35,19 @@ public final class ChangeBuffer {
     private int pageCount = 1;
     private long pageBytes = FIRST_PAGE_BYTES;
     private @Nullable ChangeHashIndex hashIndex;
+
+    /** The start of the changes that {@link #hashIndex} lacks, or {@link #NOT_FOUND}. */
+    private long unindexedPosition = NOT_FOUND;
+
     private SortedRuns runs = new SortedRuns();
     private ChangeSorter sorter = new ChangeSorter();
     private final ChangeIterator unindexedChanges = new ChangeIterator();
 
-    /** Makes {@link #find} available, for the present changes and all later ones. */
+    /** Makes {@link #find} available, for the present changes and all later ones. See {@link #indexSlice}. */
     public void createHashIndex() {
         if (hashIndex == null) {
             hashIndex = new ChangeHashIndex(ChangeHashIndex.MIN_CAPACITY);
-            indexChangesFrom(0);
+            startIndexing(0);
         }
     }
 
@@ -56,6 +63,7 @@ public final class ChangeBuffer {
     public long add(RowKey key, @Nullable ByteSlice before, @Nullable ByteSlice after) {
         int storageId = key.keySpace() & Integer.MAX_VALUE;
         int byteCount = EntryFormat.computeChangeBytes(storageId, key.suffixLength(), before, after);
+        finishIndexing();
         ChangePage page = reserveBytes(byteCount);
         long position = getEndPosition();
         EntryFormat.writeChange(
@@ -74,7 +82,7 @@ public final class ChangeBuffer {
         } else if (end > start) {
             reserveBytes(end - start).startAppend(end - start).writeBytes(array, start, end - start);
         }
-        indexChangesFrom(position);
+        startIndexing(position);
     }
 
     /** Appends the changes that {@code source} has between two positions. */
@@ -90,6 +98,7 @@ public final class ChangeBuffer {
         if (endPosition == 0) {
             return NOT_FOUND;
         }
+        finishIndexing();
         requireNonNull(hashIndex).publishLinks();
         return hashIndex.find(pages, endPosition, key, change);
     }
@@ -115,15 +124,17 @@ public final class ChangeBuffer {
         sorter.sort(pages, positions.elements(), positions.size());
     }
 
+    /** The view supports {@link ChangeView#find} only if the buffer {@link #isIndexed}. */
     public ChangeView createView(long endPosition) {
         if (hashIndex != null) {
             hashIndex.publishLinks();
         }
-        return new ChangeView(pages, endPosition, hashIndex, runs);
+        return new ChangeView(pages, endPosition, isIndexed() ? hashIndex : null, runs);
     }
 
     /** Returns to an earlier result of {@link #getEndPosition}, which invalidates the views beyond it. */
     public void truncate(long position) {
+        finishIndexing();
         while (pageCount > ChangePage.getPageIndex(position) + 1) {
             pageBytes -= lastPage.array.length;
             pages[--pageCount] = null;
@@ -141,15 +152,39 @@ public final class ChangeBuffer {
         }
     }
 
-    private void indexChangesFrom(long position) {
-        if (hashIndex == null) {
+    public boolean isIndexed() {
+        return unindexedPosition == NOT_FOUND;
+    }
+
+    /** Indexes the next {@link #SLICE_CHANGE_COUNT} changes. What remains is indexed when it is needed, all at once. */
+    public void indexSlice() {
+        if (isIndexed()) {
             return;
         }
         RowChangeCursor change = unindexedChanges.change();
-        for (unindexedChanges.start(pages, position, getEndPosition()); unindexedChanges.advance(); ) {
+        unindexedChanges.start(pages, unindexedPosition, getEndPosition());
+        for (int count = 0; unindexedChanges.advance(); count++) {
+            if (count == SLICE_CHANGE_COUNT) {
+                unindexedPosition = unindexedChanges.getPosition();
+                return;
+            }
             int hash = RowKey.computeHash(
                     StorageKeys.getKeySpace(change), change.bytes(), change.keyOffset(), change.keyLength());
-            hashIndex = hashIndex.add(hash, unindexedChanges.getPosition());
+            hashIndex = requireNonNull(hashIndex).add(hash, unindexedChanges.getPosition());
+        }
+        unindexedPosition = NOT_FOUND;
+    }
+
+    private void startIndexing(long position) {
+        if (hashIndex != null && isIndexed()) {
+            unindexedPosition = position;
+            indexSlice();
+        }
+    }
+
+    private void finishIndexing() {
+        while (!isIndexed()) {
+            indexSlice();
         }
     }
 

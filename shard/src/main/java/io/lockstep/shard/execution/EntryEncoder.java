@@ -18,9 +18,17 @@ public final class EntryEncoder {
     private final ByteSlice before = new ByteSlice();
     private final ByteSlice after = new ByteSlice();
 
-    /** Returns the payload, which is valid until the next call. One of {@link LargeArrays#MIN_BYTES} or more fills a new array. */
-    public ByteWriter encode(WriteSet writeSet, ByteWriter requestRecord, EntryFormat.@Nullable HeaderPrefix prefix) {
+    /** Empties {@code writeSet}, so that its rows do not stay reachable, and returns the payload, which is valid until the next call. One of {@link LargeArrays#MIN_BYTES} or more fills a new array. */
+    public ByteWriter encodeAndClear(WriteSet writeSet, ByteWriter requestRecord, EntryFormat.@Nullable HeaderPrefix prefix) {
         int headerBytes = EntryFormat.computeHeaderBytes(requestRecord, prefix);
+        byte[] encodedChanges = writeSet.findEncodedChanges();
+        if (encodedChanges != null) {
+            writeSet.rollbackTo(0);
+            ByteWriter payload = new ByteWriter(headerBytes + encodedChanges.length);
+            EntryFormat.writeTransactionHeader(payload, requestRecord, prefix);
+            payload.writeBytes(encodedChanges, 0, encodedChanges.length);
+            return payload;
+        }
         smallPayload.reset();
         ByteWriter payload = headerBytes + writeSet.sizeBytes() < LargeArrays.MIN_BYTES
                 ? smallPayload
@@ -32,7 +40,14 @@ public final class EntryEncoder {
         key.clear();
         before.clear();
         after.clear();
+        writeSet.rollbackTo(0);
         return payload;
+    }
+
+    byte[] encodeChanges(WriteSet writeSet) {
+        ByteWriter output = new ByteWriter(writeSet.computeEntryChangeBytes());
+        writeNetChanges(writeSet, output);
+        return output.array();
     }
 
     int computeChangeBytes(WriteSet writeSet) {

@@ -34,6 +34,9 @@ public final class WriteSet implements RowReader {
 
     private static final int MAX_SMALL_CHANGE_COUNT = 256;
 
+    /** Encoding this many changes takes about 2 ms. */
+    private static final int MAX_CHANGES_ENCODED_ON_LOOP = 20_000;
+
     /**
      * A part of a SQL statement that the next part continues. For undo, each part counts as a statement.
      *
@@ -63,6 +66,9 @@ public final class WriteSet implements RowReader {
 
     /** The size of the changes in a log entry, or -1 if it is not known. */
     private int entryChangeBytes = -1;
+
+    /** Those changes, if {@link #encodeChanges} has run since the last write or undo. */
+    private byte @Nullable [] encodedChanges;
 
     private long sizeBytes;
     private long heapAllowanceBytes = Long.MAX_VALUE;
@@ -97,6 +103,7 @@ public final class WriteSet implements RowReader {
         source = runSource;
         heapAllowanceBytes = allowanceBytes;
         entryChangeBytes = -1;
+        encodedChanges = null;
         restoreWriteOrder();
         // Until the next request, the last part of a finished statement may be undone and run again.
         if (!hasOpenStatement()) {
@@ -173,6 +180,7 @@ public final class WriteSet implements RowReader {
         }
         changes.truncate(position);
         entryChangeBytes = -1;
+        encodedChanges = null;
         change.clear();
         deferredActions.truncate(deferredActions.countBefore(position));
         sizeBytes = statementStartSizes.getLong(keptStatementCount);
@@ -303,6 +311,19 @@ public final class WriteSet implements RowReader {
             WorkMeter.chargeWork((long) ChangeBuffer.SORT_UNITS_PER_CHANGE * positions.size());
             var _ = computeEntryChangeBytes();
         }
+    }
+
+    /** Returns whether the changes are ready to commit, and so many that {@link #encodeChanges} should run off the event loop. */
+    public boolean needsEncodingOffLoop() {
+        return entryChangeBytes > 0 && positions.size() > MAX_CHANGES_ENCODED_ON_LOOP;
+    }
+
+    public void encodeChanges() {
+        encodedChanges = new EntryEncoder().encodeChanges(this);
+    }
+
+    byte @Nullable [] findEncodedChanges() {
+        return encodedChanges;
     }
 
     int computeEntryChangeBytes() {

@@ -1,5 +1,6 @@
 package io.lockstep.shard.leader;
 
+import java.util.concurrent.Executors;
 import io.lockstep.protocol.shard.TransactionLimits;
 import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.runtime.memory.MemoryReservation;
@@ -118,13 +119,21 @@ final class LargeExecution {
         var _ = services.store
                 .largeArrays()
                 .getPool()
-                .reserveWhenAvailable(outputBytes, services.loop, outputMemory -> {
+                .reserveWhenAvailable(outputBytes, services.loop, outputMemory -> encodeChanges(() -> {
                     finish();
                     outputMemory.release();
                     // A commit may need the pool for large arrays, so results must not await it there.
                     executionMemory.forceResize(resultBytes);
                     log.holdUntilAnswered(request, executionMemory);
-                });
+                }));
+    }
+
+    private void encodeChanges(Runnable onEncoded) {
+        if (commits && !isAborted.getAsBoolean() && writeSet.needsEncodingOffLoop()) {
+            services.store.statementReads().submit(Executors.callable(writeSet::encodeChanges, true), _ -> onEncoded.run());
+        } else {
+            onEncoded.run();
+        }
     }
 
     private void finish() {

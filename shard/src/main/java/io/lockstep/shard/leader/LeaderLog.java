@@ -29,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class LeaderLog {
     private static final long MIN_LARGE_PROPOSAL_BYTES = 64 << 10;
 
+    /** Further requests do not wait for the index, but complete it. */
+    private static final int MAX_DEFERRED_TASK_COUNT = 4096;
+
+    private static final int TASKS_PER_SLICE = 64;
+
     private record Waiter(long index, Runnable callback) {}
 
     /** A proposal whose rows count against {@link LeaderServices#writeSets} until it is applied. */
@@ -47,6 +52,8 @@ final class LeaderLog {
     private final Queue<LargeProposal> largeProposals = new ArrayDeque<>();
     private final Queue<SmallRequestProposal> smallRequestProposals = new ArrayDeque<>();
     private final Map<ActiveRequest, MemoryReservation> resultMemory = new LinkedHashMap<>();
+    private final Queue<Runnable> tasksAwaitingIndex = new ArrayDeque<>();
+    private boolean isSliceScheduled;
     private long catalogVersion;
     private boolean closed;
 
@@ -58,6 +65,39 @@ final class LeaderLog {
         this.rows = new LeaderRows(services, state);
         this.moves = new RecentMoves(group.lastPosition().index());
         this.catalogVersion = state.catalogVersion();
+        scheduleSliceIfNeeded();
+    }
+
+    /** Returns whether a new request must wait in {@link #runWhenIndexed}, so that it does not block the loop. */
+    boolean isIndexing() {
+        return !tasksAwaitingIndex.isEmpty() || !rows.isIndexed();
+    }
+
+    /** The tasks run in the order of the calls. */
+    void runWhenIndexed(Runnable task) {
+        tasksAwaitingIndex.add(task);
+        if (tasksAwaitingIndex.size() > MAX_DEFERRED_TASK_COUNT) {
+            tasksAwaitingIndex.remove().run();
+        }
+        scheduleSliceIfNeeded();
+    }
+
+    private void scheduleSliceIfNeeded() {
+        if (!isSliceScheduled && !closed && isIndexing()) {
+            isSliceScheduled = true;
+            services.loop.execute(this::runSlice);
+        }
+    }
+
+    private void runSlice() {
+        isSliceScheduled = false;
+        if (!closed) {
+            rows.indexSlice();
+        }
+        for (int count = 0; count < TASKS_PER_SLICE && !closed && rows.isIndexed() && !tasksAwaitingIndex.isEmpty(); count++) {
+            tasksAwaitingIndex.remove().run();
+        }
+        scheduleSliceIfNeeded();
     }
 
     /** Returns the catalog version at the end of the log. */
@@ -86,15 +126,15 @@ final class LeaderLog {
             @Nullable List<StatementResult> results) {
         services.requestRecord.resetAndTrim();
         request.write(services.requestRecord, results);
-        ByteWriter payload = services.entryEncoder.encode(writeSet, services.requestRecord, prefix);
+        long heapBytes = writeSet.sizeBytes() >= MIN_LARGE_PROPOSAL_BYTES ? writeSet.estimateHeapBytes() : 0;
+        ByteWriter payload = services.entryEncoder.encodeAndClear(writeSet, services.requestRecord, prefix);
         long index = group.propose(payload.array(), 0, payload.size());
-        if (writeSet.sizeBytes() >= MIN_LARGE_PROPOSAL_BYTES) {
-            services.writeSets.forceReserve(writeSet.estimateHeapBytes());
-            largeProposals.add(new LargeProposal(index, writeSet.estimateHeapBytes()));
+        if (heapBytes > 0) {
+            services.writeSets.forceReserve(heapBytes);
+            largeProposals.add(new LargeProposal(index, heapBytes));
         }
-        // The rows would otherwise stay reachable while their copy in the entry is indexed.
-        writeSet.rollbackTo(0);
         rows.addProposal(index, payload);
+        scheduleSliceIfNeeded();
         return index;
     }
 
@@ -107,6 +147,7 @@ final class LeaderLog {
             largeProposals.add(new LargeProposal(index, payload.size()));
         }
         rows.addProposal(index, payload);
+        scheduleSliceIfNeeded();
         return index;
     }
 

@@ -1,5 +1,7 @@
 package io.lockstep.shard.leader;
 
+import io.lockstep.shard.change.ChangeBuffer;
+import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.shard.change.ChangeView;
@@ -18,7 +20,12 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A leader's rows as of the end of its log: a row cache over the unwritten changes over the store. Use it on the loop. */
+/**
+ * A leader's rows as of the end of its log: a row cache over the unwritten changes over the store. Use it on the loop.
+ *
+ * <p>Many changes at once are indexed in slices, between which the lane serves its other shards. A read that does not wait for
+ * {@link #isIndexed} first runs the remaining slices itself. See journal/design/busy-loops.md.
+ */
 final class LeaderRows implements RowReader {
     /** The store passes this many deleted rows in about 0.1 ms. A scan that meets more is repeated on another thread. */
     private static final int MAX_SKIPPED_ROWS = 512;
@@ -41,6 +48,9 @@ final class LeaderRows implements RowReader {
     private final ByteSlice row;
     private @Nullable ParentKeyCache parentKeyCache;
 
+    /** The changes of the last proposal that the caches and the key filters do not reflect yet. */
+    private @Nullable RowChangeCursor remainingChanges;
+
     /** Temporaries that the leaders of a lane share, so that they stay in the CPU cache. */
     record Scratch(RowChangeCursor change, RowKey key, ByteSlice row, IntArrayList keyHashes) {
         Scratch() {
@@ -59,7 +69,7 @@ final class LeaderRows implements RowReader {
         this.store = services.store.data();
         this.budget = services.readBudget;
         this.maxParentKeyCacheBytes = services::getParentKeyCacheBytesPerLeader;
-        this.keyFilters = new TableKeyFilters(state.shardId(), services, this::freeze);
+        this.keyFilters = new TableKeyFilters(state.shardId(), services, this::createSnapshot);
         this.unwrittenChanges = state.unwrittenChanges();
         this.cache = services.rowCache;
         this.cacheEpoch = services.startedLeaderCount++;
@@ -71,13 +81,14 @@ final class LeaderRows implements RowReader {
 
     @Override
     public @Nullable ByteSlice get(RowKey key) {
-
+        finishIndexing();
         ByteSlice cached = cache.get(key.getHash() + cacheEpoch, key.getBytes());
         return cached != null ? cached : findUncachedRow(key);
     }
 
     @Override
     public boolean isAbsent(RowKey key) {
+        finishIndexing();
         return findUncachedRow(key) == null;
     }
 
@@ -116,6 +127,12 @@ final class LeaderRows implements RowReader {
     }
 
     RowSnapshot freeze() {
+        finishIndexing();
+        return createSnapshot();
+    }
+
+    /** Unless {@link #isIndexed}, the result supports only scans. */
+    private RowSnapshot createSnapshot() {
         if (parentKeyCache == null) {
             parentKeyCache = new ParentKeyCache(maxParentKeyCacheBytes.getAsLong());
         }
@@ -136,20 +153,53 @@ final class LeaderRows implements RowReader {
 
     /** Adds the transaction that has been proposed as entry {@code index}. */
     void addProposal(long index, ByteWriter payload) {
+        finishIndexing();
         unwrittenChanges.addEntry(index, payload.array(), 0, payload.size());
-        for (change.wrapEntry(payload.array(), 0, payload.size()); change.next(); ) {
-            changedKey.setToChange(shardId, change);
-            if (change.hasBefore()) {
-                cache.put(changedKey.getHash() + cacheEpoch, changedKey.getBytes(), change.getAfter(row));
+        // Only a large payload keeps its content after this call.
+        if (payload.size() >= LargeArrays.MIN_BYTES) {
+            remainingChanges = new RowChangeCursor();
+            remainingChanges.wrapEntry(payload.array(), 0, payload.size());
+            indexSlice();
+        } else {
+            change.wrapEntry(payload.array(), 0, payload.size());
+            var _ = updateCaches(change, Integer.MAX_VALUE);
+        }
+    }
+
+    boolean isIndexed() {
+        return remainingChanges == null && unwrittenChanges.isIndexed();
+    }
+
+    void indexSlice() {
+        unwrittenChanges.indexSlice();
+        if (remainingChanges != null && updateCaches(remainingChanges, ChangeBuffer.SLICE_CHANGE_COUNT)) {
+            remainingChanges = null;
+        }
+    }
+
+    private void finishIndexing() {
+        while (!isIndexed()) {
+            indexSlice();
+        }
+    }
+
+    /** Takes up to {@code maxCount} of {@code changes}, and returns whether it has reached their end. */
+    private boolean updateCaches(RowChangeCursor changes, int maxCount) {
+        int count = 0;
+        for (; count < maxCount && changes.next(); count++) {
+            changedKey.setToChange(shardId, changes);
+            if (changes.hasBefore()) {
+                cache.put(changedKey.getHash() + cacheEpoch, changedKey.getBytes(), changes.getAfter(row));
             } else {
                 keyFilters.onInserted(changedKey);
             }
-            if (!change.hasAfter()) {
+            if (!changes.hasAfter()) {
                 parentKeyCache = null;
             }
         }
         keyFilters.flushInsertions();
         change.clear();
         row.clear();
+        return count < maxCount;
     }
 }

@@ -76,6 +76,14 @@ public final class ShardLeader {
     }
 
     public void onRequest(Address sender, Request message) {
+        if (log.isIndexing()) {
+            log.runWhenIndexed(() -> acceptRequest(sender, message));
+        } else {
+            acceptRequest(sender, message);
+        }
+    }
+
+    private void acceptRequest(Address sender, Request message) {
         TaskTracker tracker = services.loop.taskTracker();
         TaskOwner owner = new TaskOwner.ShardRequest(message.clientId(), message.shardId(), message.sequence());
         if (tracker.isBlockingPeer(owner, services.loop::nowNanos)) {
@@ -125,7 +133,11 @@ public final class ShardLeader {
     }
 
     public void onCancelRequest(ShardMessage.CancelRequest message) {
-        log.costlyRequests().onCancelRequest(message);
+        if (log.isIndexing()) {
+            log.runWhenIndexed(() -> log.costlyRequests().onCancelRequest(message));
+        } else {
+            log.costlyRequests().onCancelRequest(message);
+        }
     }
 
     private void compilePlansOffLoop(ActiveRequest request, Operation.Execute execute) {

@@ -96,6 +96,20 @@ public final class UnwrittenChanges {
         segments.forEach(segment -> segment.changes.createHashIndex());
     }
 
+    /** Returns whether {@link #find} is fast, and {@link ChangeView#find} is available. */
+    public boolean isIndexed() {
+        for (int index = 0; index < segments.size(); index++) {
+            if (!segments.get(index).changes.isIndexed()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public void indexSlice() {
+        segments.forEach(segment -> segment.changes.indexSlice());
+    }
+
     boolean isLeading() {
         return isLeading;
     }

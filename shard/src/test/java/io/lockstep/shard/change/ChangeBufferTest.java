@@ -79,6 +79,29 @@ class ChangeBufferTest {
     }
 
     @Test
+    void manyChangesAreIndexedInSlicesOrByTheFirstSearch() {
+        int changeCount = 4 * ChangeBuffer.SLICE_CHANGE_COUNT;
+        buffer.createHashIndex();
+        for (int round = 0; round < 2; round++) {
+            ByteWriter encoded = new ByteWriter();
+            for (int id = 0; id < changeCount; id++) {
+                ByteSlice value = new ByteSlice().wrap(Ints.toByteArray(id + round));
+                EntryFormat.writeChange(encoded, 7, false, createKey(7, id).getSuffix(), null, value);
+            }
+            buffer.addChanges(encoded.array(), 0, encoded.size());
+            buffer.indexSlice();
+            assertThat(buffer.isIndexed()).isFalse();
+        }
+
+        RowChangeCursor change = new RowChangeCursor();
+        for (int id = changeCount - 1; id >= 0; id--) {
+            assertThat(buffer.find(createKey(7, id), buffer.getEndPosition(), change)).isNotNegative();
+            assertThat(change.copyAfter()).isEqualTo(Ints.toByteArray(id + 1));
+        }
+        assertThat(buffer.isIndexed()).isTrue();
+    }
+
+    @Test
     void viewsCanBeReadWhileAnotherThreadAppends() throws Exception {
         buffer.createHashIndex();
         List<Future<Boolean>> reads = new ArrayList<>();
