@@ -1,11 +1,11 @@
 package io.lockstep.shard;
 
-import io.lockstep.protocol.shard.ShardPlan;
-import io.lockstep.protocol.shard.ParameterBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.shard.ChangeStreamClient;
 import io.lockstep.protocol.shard.ChangeSubscription;
+import io.lockstep.protocol.shard.ParameterBatch;
+import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.simulation.SimulatedDisk;
@@ -66,8 +66,11 @@ class LargeWriteTest {
         ParameterBatch batch = new ParameterBatch();
         LongStream.range(0, 131_072)
                 .forEach(id -> ShardCluster.addRow(batch, KeyCodec.encodeValue(1L), new Object[] {id}));
-        ShardPlan insert = large.prepare("INSERT INTO numbers VALUES (1, $1, 0)").plan();
-        assertThat(large.<ShardResult>await(callback -> large.submitBatch(insert, batch, callback)).error()).isNull();
+        ShardPlan insert =
+                large.prepare("INSERT INTO numbers VALUES (1, $1, 0)").plan();
+        assertThat(large.<ShardResult>await(callback -> large.submitBatch(insert, batch, callback))
+                        .error())
+                .isNull();
         String selectLast = "SELECT v FROM numbers WHERE k = 1 AND id = 131071";
         String updateLast = "UPDATE numbers SET v = v + 1 WHERE k = 1 AND id = 131071";
         // This puts the row into the leader's cache.
@@ -75,8 +78,10 @@ class LargeWriteTest {
 
         List<ShardResult> results = new ArrayList<>();
         for (String sql : List.of("UPDATE numbers SET v = v + 10 WHERE k = 1", updateLast)) {
-            large.clientRuntime.loop(0).execute(() -> large.submitTransaction(
-                    KeyCodec.encodeValue(1L), large.prepareAll(sql), ShardCluster.OPTIONS, results::add));
+            large.clientRuntime
+                    .loop(0)
+                    .execute(() -> large.submitTransaction(
+                            KeyCodec.encodeValue(1L), large.prepareAll(sql), ShardCluster.OPTIONS, results::add));
         }
         large.simulation.runUntil(() -> results.size() == 2, Duration.ofMinutes(1));
         assertThat(results).allMatch(ShardResult::committed);
@@ -85,7 +90,8 @@ class LargeWriteTest {
         large.simulation.node(large.getLeaderId(1)).kill();
         assertThat(large.fail(1, "INSERT INTO numbers VALUES (1, 131071, 0)").sqlState())
                 .isEqualTo(SqlState.UNIQUE_VIOLATION);
-        assertThat(large.query(1, "SELECT id, v FROM numbers WHERE k = 1 AND v <> 10")).containsExactly("[131071, 12]");
+        assertThat(large.query(1, "SELECT id, v FROM numbers WHERE k = 1 AND v <> 10"))
+                .containsExactly("[131071, 12]");
     }
 
     @Test

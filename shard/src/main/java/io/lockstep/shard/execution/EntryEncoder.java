@@ -19,7 +19,8 @@ public final class EntryEncoder {
     private final ByteSlice after = new ByteSlice();
 
     /** Empties {@code writeSet}, so that its rows do not stay reachable, and returns the payload, which is valid until the next call. One of {@link LargeArrays#MIN_BYTES} or more fills a new array. */
-    public ByteWriter encodeAndClear(WriteSet writeSet, ByteWriter requestRecord, EntryFormat.@Nullable HeaderPrefix prefix) {
+    public ByteWriter encodeAndClear(
+            WriteSet writeSet, ByteWriter requestRecord, EntryFormat.@Nullable HeaderPrefix prefix) {
         int headerBytes = EntryFormat.computeHeaderBytes(requestRecord, prefix);
         byte[] encodedChanges = writeSet.findEncodedChanges();
         if (encodedChanges != null) {

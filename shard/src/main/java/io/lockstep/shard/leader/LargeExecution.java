@@ -1,6 +1,5 @@
 package io.lockstep.shard.leader;
 
-import java.util.concurrent.Executors;
 import io.lockstep.protocol.shard.TransactionLimits;
 import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.runtime.memory.MemoryReservation;
@@ -8,6 +7,7 @@ import io.lockstep.shard.execution.Execution;
 import io.lockstep.shard.execution.WriteSet;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -119,18 +119,23 @@ final class LargeExecution {
         var _ = services.store
                 .largeArrays()
                 .getPool()
-                .reserveWhenAvailable(outputBytes, services.loop, outputMemory -> encodeChanges(() -> {
-                    finish();
-                    outputMemory.release();
-                    // A commit may need the pool for large arrays, so results must not await it there.
-                    executionMemory.forceResize(resultBytes);
-                    log.holdUntilAnswered(request, executionMemory);
-                }));
+                .reserveWhenAvailable(
+                        outputBytes,
+                        services.loop,
+                        outputMemory -> encodeChanges(() -> {
+                            finish();
+                            outputMemory.release();
+                            // A commit may need the pool for large arrays, so results must not await it there.
+                            executionMemory.forceResize(resultBytes);
+                            log.holdUntilAnswered(request, executionMemory);
+                        }));
     }
 
     private void encodeChanges(Runnable onEncoded) {
         if (commits && !isAborted.getAsBoolean() && writeSet.needsEncodingOffLoop()) {
-            services.store.statementReads().submit(Executors.callable(writeSet::encodeChanges, true), _ -> onEncoded.run());
+            services.store
+                    .statementReads()
+                    .submit(Executors.callable(writeSet::encodeChanges, true), _ -> onEncoded.run());
         } else {
             onEncoded.run();
         }

@@ -94,7 +94,9 @@ final class LeaderLog {
         if (!closed) {
             rows.indexSlice();
         }
-        for (int count = 0; count < TASKS_PER_SLICE && !closed && rows.isIndexed() && !tasksAwaitingIndex.isEmpty(); count++) {
+        for (int count = 0;
+                count < TASKS_PER_SLICE && !closed && rows.isIndexed() && !tasksAwaitingIndex.isEmpty();
+                count++) {
             tasksAwaitingIndex.remove().run();
         }
         scheduleSliceIfNeeded();

@@ -1,9 +1,9 @@
 package io.lockstep.shard.leader;
 
-import io.lockstep.shard.change.ChangeBuffer;
-import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.memory.LargeArrays;
+import io.lockstep.shard.change.ChangeBuffer;
 import io.lockstep.shard.change.ChangeView;
 import io.lockstep.shard.change.OverlayScan;
 import io.lockstep.shard.change.RowKey;

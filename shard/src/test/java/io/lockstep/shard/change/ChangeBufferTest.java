@@ -95,7 +95,8 @@ class ChangeBufferTest {
 
         RowChangeCursor change = new RowChangeCursor();
         for (int id = changeCount - 1; id >= 0; id--) {
-            assertThat(buffer.find(createKey(7, id), buffer.getEndPosition(), change)).isNotNegative();
+            assertThat(buffer.find(createKey(7, id), buffer.getEndPosition(), change))
+                    .isNotNegative();
             assertThat(change.copyAfter()).isEqualTo(Ints.toByteArray(id + 1));
         }
         assertThat(buffer.isIndexed()).isTrue();
