@@ -135,11 +135,15 @@ class Generator:
     def lead_step(self, step: Step, announcement: Announcement) -> int:
         step_index = announcement.step_index
         if step.kind == "traffic":
+            arguments = (step_index, step.sql, announcement.start_time + step.warmup)
+            statement = threading.Thread(target=self.run_sql, args=arguments, daemon=True)
             if step.sql:
-                arguments = (step_index, step.sql, announcement.start_time + step.warmup)
-                threading.Thread(target=self.run_sql, args=arguments, daemon=True).start()
+                statement.start()
             with self.record_history(step, announcement) if step.history_clients else nullcontext():
-                return self.send_traffic(step, announcement)
+                exit_code = self.send_traffic(step, announcement)
+            if step.sql:
+                statement.join()
+            return exit_code
         sleep_until(announcement.start_time)
         if step.kind == "load":
             return self.load_data(step_index)

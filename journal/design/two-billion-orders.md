@@ -7,6 +7,8 @@
 Do 384 cores hold the limits with 2 billion orders and 30 million products, when at most the heads of the histories fit in memory? One machine cannot answer that, because its page cache and its disk
 are far larger per order, and because 30 million products change the miss rates of three caches at once.
 
+The rehearsal below cannot answer it either: it has 4 partitions instead of 32, so its exchanges have an eighth of the peers, and it waits for the slowest of 8 machines instead of 64.
+
 We first planned 48 machines of eight cores. Only 24 GB of their 32 GiB disks turned out to be free for the data, which does not hold a rebuild. 64 machines of six cores have a third more disk, but repeat the product rows
 more often, so that 7% of what pages need does not fit in memory. We chose them because a full disk stops the run, whereas a miss usually hits the operating system's cache. The schedule has run only on three local nodes with
 little data.
