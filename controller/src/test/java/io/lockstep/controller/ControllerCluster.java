@@ -96,6 +96,8 @@ final class ControllerCluster {
 
     final Simulation simulation;
     final NavigableMap<Integer, Member> members = new TreeMap<>();
+    boolean hasCheckpoints = true;
+    long scannedRowCount;
     Predicate<Dataflow> isScanning = _ -> false;
     Predicate<Dataflow> hasFailed = _ -> false;
     SqlError injectedFailure = ReplicaFailures.create("injected failure");
@@ -353,8 +355,8 @@ final class ControllerCluster {
                                 role,
                                 partition,
                                 cutNumber,
-                                failure == null ? cutNumber : ReplicaProgress.NO_CUT,
-                                0,
+                                failure == null && hasCheckpoints ? cutNumber : ReplicaProgress.NO_CUT,
+                                scannedRowCount,
                                 0,
                                 failure,
                                 role == Role.VIEW ? advanceReadCost(nodeId, dataflow, partition) : 0,

@@ -52,6 +52,21 @@ class SchemaChangeTest {
     }
 
     @Test
+    void onlyALargeBuildWaitsForTheCheckpointOfAProjector() {
+        cluster.hasCheckpoints = false;
+        cluster.createView("small", Plans.scanTable(table));
+
+        cluster.scannedRowCount = 100_000_000;
+        Result<Long> creation = startStalledBuild();
+        cluster.isScanning = _ -> false;
+        cluster.simulation.runFor(Duration.ofSeconds(15));
+        assertThat(creation.isDone()).isFalse();
+
+        cluster.hasCheckpoints = true;
+        cluster.awaitValue(creation);
+    }
+
+    @Test
     void firstIndexReplacesTheImplicitOneAtOneCut() {
         View view = cluster.createView("v", Plans.scanTable(table));
         long startNanos = cluster.simulation.nowNanos();

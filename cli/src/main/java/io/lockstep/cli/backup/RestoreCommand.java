@@ -41,7 +41,10 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli sets the required fields.
 public final class RestoreCommand implements Callable<Integer> {
     private static final int CONNECTIONS_PER_HOST = 4;
-    private static final int MAX_DEFAULT_CONNECTIONS = 16;
+
+    /** A file belongs to one shard, which takes one batch of a connection at a time. Each connection holds a file in memory. */
+    private static final int MAX_DEFAULT_CONNECTIONS =
+            Math.clamp(Runtime.getRuntime().maxMemory() / (64 << 20), 16, 64);
 
     @Mixin
     UrlOption target;
@@ -49,7 +52,9 @@ public final class RestoreCommand implements Callable<Integer> {
     @Parameters(paramLabel = "DIR", description = "A directory written by `lockstep backup`.")
     Path directory;
 
-    @Option(names = "--jobs", description = "Number of connections. Default: 4 for each host of the URL, at most 16.")
+    @Option(
+            names = "--jobs",
+            description = "Number of connections. Default: 4 for each host of the URL, at most 16 to 64, by memory.")
     @Nullable
     Integer connectionCount;
 

@@ -374,6 +374,9 @@ public final class BuildCoordinator {
 
     private boolean isReady(long dataflowId) {
         Dataflow dataflow = metadata.getDataflow(dataflowId);
+        if (health.lacksCheckpointOfLargeScan(dataflow)) {
+            return false;
+        }
         if (health.assessViews(dataflow, DataflowHealth.CAUGHT_UP_LAG_CUTS).stream()
                 .allMatch(DataflowHealth.Partition::isCaughtUp)) {
             return true;

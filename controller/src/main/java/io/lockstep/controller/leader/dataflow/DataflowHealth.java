@@ -32,6 +32,9 @@ public final class DataflowHealth {
     /** The lag that is accepted when waiting has not brought a replica closer. */
     static final int TOLERATED_LAG_CUTS = 200;
 
+    /** Scanning this many rows again takes about as long as the wait for a checkpoint. */
+    private static final long MIN_LARGE_SCAN_ROW_COUNT = 5_000_000;
+
     private final MetadataEditor metadata;
     private final NodeTracker nodes;
 
@@ -99,6 +102,19 @@ public final class DataflowHealth {
             }
         }
         return leastLagCuts == Long.MAX_VALUE ? 0 : Math.max(0, leastLagCuts);
+    }
+
+    /** Returns whether a restart of all its projectors would make a partition of {@code dataflow} repeat a large scan. */
+    boolean lacksCheckpointOfLargeScan(Dataflow dataflow) {
+        return IntStream.range(0, dataflow.projectorNodeIds().size()).anyMatch(partition -> {
+            List<ReplicaProgress> replicas = dataflow.projectorNodeIds().get(partition).stream()
+                    .filter(nodes::isLive)
+                    .map(nodeId -> nodes.findProgress(nodeId, dataflow.id(), Role.PROJECTOR, partition))
+                    .filter(progress -> progress != null && progress.failure() == null)
+                    .toList();
+            return replicas.stream().anyMatch(progress -> progress.rowsDone() >= MIN_LARGE_SCAN_ROW_COUNT)
+                    && replicas.stream().allMatch(progress -> progress.checkpointCut() == ReplicaProgress.NO_CUT);
+        });
     }
 
     /** Returns the newest cut that a live view replica has applied, or {@link ReplicaProgress#NO_CUT}. */
