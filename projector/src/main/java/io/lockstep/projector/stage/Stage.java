@@ -47,6 +47,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
     private static final int MAX_WORK_PER_SLICE = 8192;
     private static final int WORK_PER_CLOCK_READ = 32;
+    private static final int MAX_CAUGHT_UP_LAG_CUTS = 200;
     private static final int MAX_BYTES_PER_SLICE = 1 << 20;
     private static final long VIEW_POLL_NANOS = MILLISECONDS.toNanos(50);
 
@@ -90,6 +91,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     /** The last cut of the current step. */
     private long stepCut;
 
+    private boolean isBuilding;
     private boolean isInStep;
     private boolean hasFailed;
     private boolean isSliceOver;
@@ -138,6 +140,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         StageCheckpoint checkpoint = stored != null ? stored : StageCheckpoint.createInitial(startCut);
         completedCut = checkpoint.completedCut();
         lastActiveCut = completedCut;
+        isBuilding = isInitialStep();
         state = new StageState(services.cache(), id.toStatePrefix(), stored != null);
         output = new StageOutput(id, routing, checkpoint, state, services, onFailure);
         if (interleavesProducers()) {
@@ -408,6 +411,11 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         }
     }
 
+    /** Returns whether the stage is in its initial step, or has yet to catch up after it. */
+    boolean isBuilding() {
+        return isBuilding;
+    }
+
     boolean isInStep() {
         return isInStep;
     }
@@ -433,6 +441,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
     void joinIdleGroup(IdleGroup group) {
         inputs.forEach(StageInput::suspend);
         idleGroup = group;
+        isBuilding = false;
     }
 
     void leaveIdleGroup() {
@@ -546,6 +555,7 @@ public final class Stage implements StepContext, SharedWatermark.Member {
                 sharedWatermark.onMemberAdvanced(completedCut, stepCut);
             }
             completedCut = stepCut;
+            isBuilding &= latestCut - completedCut > MAX_CAUGHT_UP_LAG_CUTS;
         }
         return Outcome.YIELDED;
     }

@@ -16,18 +16,14 @@ import java.util.Set;
 
 /**
  * Shares one event loop among stages. A loop iteration runs every stage that keeps up, and one slice of
- * one backlogged stage (a build, a catch-up or a large fan-out), so the backlog delays other work by one slice at most.
+ * one backlogged stage (a catch-up or a large fan-out), so the backlog delays other work by one slice at most.
+ * The stages of builds get the time that remains: see {@link BuildQueue}.
  * Stages without input do not run: see {@link StageProgress}.
  */
 public final class StageScheduler {
     private static final long MIN_DIRTY_LIMIT_BYTES = 16 << 10;
     private static final long MAX_DIRTY_LIMIT_BYTES = 128 << 20;
     private static final long MIN_PENDING_LIMIT_BYTES = 4 << 20;
-
-    /** When other work keeps the loop for longer than this between two slices, builds pause for as long. */
-    private static final long BUSY_LOOP_NANOS = MILLISECONDS.toNanos(2);
-
-    private static final long MAX_BUILD_PAUSE_NANOS = MILLISECONDS.toNanos(5);
 
     /** Follows a round that could not send everything. */
     private static final long SEND_PAUSE_NANOS = MILLISECONDS.toNanos(1);
@@ -43,6 +39,7 @@ public final class StageScheduler {
     private final StageProgress progress;
     private final Set<IdleGroup> wokenGroups = new LinkedHashSet<>();
     private final SequencedSet<Stage> backloggedStages = new LinkedHashSet<>();
+    private final BuildQueue builds;
     private final Set<Stage> wokenStages = new LinkedHashSet<>();
     private final WideRowBudget wideRowBudget;
 
@@ -78,6 +75,7 @@ public final class StageScheduler {
         this.maxUncountedBytes = excessPool.getCapacityBytes();
         this.loop = loop;
         progress = new StageProgress(this, cluster, publisher);
+        builds = new BuildQueue(loop, this::runSliceAndFinishRound);
         this.cache = cache;
         this.publisher = publisher;
         this.stepTimers = stepTimers;
@@ -179,6 +177,7 @@ public final class StageScheduler {
         progress.removeStage(stage);
         wokenStages.remove(stage);
         backloggedStages.remove(stage);
+        builds.remove(stage);
         blockedStages.remove(stage);
         if (stages.remove(stage)) {
             openStepCount -= stage.isInStep() ? 1 : 0;
@@ -209,11 +208,13 @@ public final class StageScheduler {
         }
         wokenStages.clear();
         for (Stage stage : runnableStages) {
-            if (!backloggedStages.contains(stage)) {
+            if (stage.isBuilding()) {
+                builds.add(stage);
+            } else if (!backloggedStages.contains(stage)) {
                 runSlice(stage);
             }
         }
-        finishRound(0);
+        finishRound();
     }
 
     /** Each reason to stop schedules another round when it ends. */
@@ -225,16 +226,16 @@ public final class StageScheduler {
         isRunningBlockedStages = false;
     }
 
-    private void runBackloggedStage(long dueNanos) {
+    private void runBackloggedStage() {
         isBacklogScheduled = false;
         if (!backloggedStages.isEmpty()) {
-            Stage stage = backloggedStages.removeFirst();
-            long delayNanos = loop.nowNanos() - dueNanos;
-            runSlice(stage);
-            boolean isThrottled =
-                    delayNanos > BUSY_LOOP_NANOS && backloggedStages.stream().allMatch(Stage::isInitialStep);
-            finishRound(isThrottled ? Math.min(delayNanos, MAX_BUILD_PAUSE_NANOS) : 0);
+            runSliceAndFinishRound(backloggedStages.removeFirst());
         }
+    }
+
+    private void runSliceAndFinishRound(Stage stage) {
+        runSlice(stage);
+        finishRound();
     }
 
     private void runSlice(Stage stage) {
@@ -250,7 +251,11 @@ public final class StageScheduler {
         }
         openStepCount += (stage.isInStep() ? 1 : 0) - (wasInStep ? 1 : 0);
         if (outcome == Stage.Outcome.YIELDED) {
-            backloggedStages.add(stage);
+            if (stage.isBuilding()) {
+                builds.add(stage);
+            } else {
+                backloggedStages.add(stage);
+            }
             if (wasInStep && stage.completedCut() == startCut && stage.sharesWatermark()) {
                 progress.evictMember(stage);
             }
@@ -283,7 +288,7 @@ public final class StageScheduler {
         }
     }
 
-    private void finishRound(long pauseNanos) {
+    private void finishRound() {
         progress.advanceWatermarks();
         sendFramesIfDue();
         cache.evictExcess();
@@ -291,11 +296,6 @@ public final class StageScheduler {
             return;
         }
         isBacklogScheduled = true;
-        long dueNanos = loop.nowNanos() + pauseNanos;
-        if (pauseNanos > 0) {
-            loop.schedule(pauseNanos, () -> runBackloggedStage(dueNanos));
-        } else {
-            loop.execute(() -> runBackloggedStage(dueNanos));
-        }
+        loop.execute(this::runBackloggedStage);
     }
 }
