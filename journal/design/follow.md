@@ -64,6 +64,8 @@ cluster had default settings and maintained the benchmark's views. Lag runs from
 The follower's own limit was not reached. The copy of 3 million orders took 10 to 11 s, and the comparison of
 3.9 million rows 15 to 17 s. The runs did not measure when a view shows a change.
 
+Three runs at `77006fee`, with `CUSTOMERS=20000 BEST_SELLER_ORDERS=200000 DURATION=31`, followed 2,117 to 2,309 and 6,999 to 8,010 writes/s. The first windows had a p99 of 405, 315 and 281 ms, and the other 16 of 31 to 83 ms.
+
 ### The first window
 
 The first window misses the target. Three alternating runs with 20,000 customers logged every batch that was over 90 ms late, and then restarted only the follower. The warm-up applied generated batches to a scratch
