@@ -19,6 +19,7 @@ import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.WriteStage;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.runtime.work.IdleQueue;
 import io.lockstep.sql.SqlError;
 import io.lockstep.view.durability.CheckpointTransfer;
 import io.lockstep.view.memory.Arena;
@@ -60,6 +61,9 @@ final class ViewWriter {
     /** The replicas that have requested a step, in the order of their requests. */
     private final ObjectLinkedOpenHashSet<PartitionKey> dueKeys = new ObjectLinkedOpenHashSet<>();
 
+    /** The replicas that have more of a build's first cut to apply. */
+    private final IdleQueue<PartitionKey> builds;
+
     private final CheckpointServer checkpointServer;
     private List<ReplicaWriter> writers = List.of();
     private boolean isStepScheduled;
@@ -83,6 +87,7 @@ final class ViewWriter {
         this.published = published;
         loop = runtime.loop(Service.VIEW.lane());
         applyTimer = new CutAgeTimer(WriteStage.APPLY, runtime.metrics(), loop, cluster);
+        builds = new IdleQueue<>(loop, this::stepBuild);
         history = new CutHistory(cluster.latestCut().number());
         preferredCuts = new PreferredCuts(loop, cluster, this::publishPreferredCuts);
         var rpc = RpcEndpoint.bind(runtime.network(), Service.VIEW.addressOn(runtime.nodeId()), this::onRequest);
@@ -210,6 +215,15 @@ final class ViewWriter {
         isStepScheduled = false;
         published.installOfferedBlocks(memory);
         stepReplicas();
+        finishStep();
+    }
+
+    private void stepBuild(PartitionKey key) {
+        stepReplica(key);
+        finishStep();
+    }
+
+    private void finishStep() {
         boolean hasRemovedReplica = false;
         int previousInitializedCount = initializedWriterCount;
         initializedWriterCount = 0;
@@ -251,9 +265,17 @@ final class ViewWriter {
         }
         long startNanos = loop.nowNanos();
         for (int count = dueKeys.size(); count > 0 && loop.nowNanos() - startNanos < STEP_NANOS; count--) {
-            PartitionKey key = dueKeys.removeFirst();
-            ViewReplica replica = replicaSet.getReplicas().get(key);
-            if (replica != null && replica.step(acceptsFrames)) {
+            stepReplica(dueKeys.removeFirst());
+        }
+    }
+
+    private void stepReplica(PartitionKey key) {
+        ViewReplica replica = replicaSet.getReplicas().get(key);
+        if (replica != null && replica.step(acceptsFrames)) {
+            ReplicaWriter writer = replica.findWriter();
+            if (writer != null && writer.isInInitialBuild()) {
+                builds.add(key);
+            } else {
                 dueKeys.add(key);
             }
         }

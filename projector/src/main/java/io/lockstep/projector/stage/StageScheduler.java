@@ -8,6 +8,7 @@ import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.memory.MemoryReservation;
+import io.lockstep.runtime.work.IdleQueue;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.Set;
 /**
  * Shares one event loop among stages. A loop iteration runs every stage that keeps up, and one slice of
  * one backlogged stage (a catch-up or a large fan-out), so the backlog delays other work by one slice at most.
- * The stages of builds get the time that remains: see {@link BuildQueue}.
+ * The stages of builds get the time that remains: see {@link IdleQueue}.
  * Stages without input do not run: see {@link StageProgress}.
  */
 public final class StageScheduler {
@@ -39,7 +40,7 @@ public final class StageScheduler {
     private final StageProgress progress;
     private final Set<IdleGroup> wokenGroups = new LinkedHashSet<>();
     private final SequencedSet<Stage> backloggedStages = new LinkedHashSet<>();
-    private final BuildQueue builds;
+    private final IdleQueue<Stage> builds;
     private final Set<Stage> wokenStages = new LinkedHashSet<>();
     private final WideRowBudget wideRowBudget;
 
@@ -75,7 +76,7 @@ public final class StageScheduler {
         this.maxUncountedBytes = excessPool.getCapacityBytes();
         this.loop = loop;
         progress = new StageProgress(this, cluster, publisher);
-        builds = new BuildQueue(loop, this::runSliceAndFinishRound);
+        builds = new IdleQueue<>(loop, this::runSliceAndFinishRound);
         this.cache = cache;
         this.publisher = publisher;
         this.stepTimers = stepTimers;

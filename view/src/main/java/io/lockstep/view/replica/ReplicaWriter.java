@@ -142,6 +142,11 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         return tasks.areTablesOffLoop();
     }
 
+    /** Returns whether the replica is applying the first cut of a dataflow that no read can use yet. */
+    public boolean isInInitialBuild() {
+        return tables.getAppliedCut() == ReplicaProgress.NO_CUT && getPriority() == ReplicaPriority.BUILDING;
+    }
+
     /** Follows each {@link CutHistory#onTick}. */
     public void onTick() {
         users.removeIf(IndexTables::isClosed);

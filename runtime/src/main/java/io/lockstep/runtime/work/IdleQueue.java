@@ -1,4 +1,4 @@
-package io.lockstep.projector.stage;
+package io.lockstep.runtime.work;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -9,40 +9,41 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
- * Runs the slices of building stages in turn, each after an iteration of the event loop that had almost no other work. On a
+ * Runs the slices of long jobs in turn, each after an iteration of the event loop that had almost no other work. On a
  * saturated loop they still get a quarter of the time. See journal/design/parallel-builds.md.
  */
-final class BuildQueue {
+public final class IdleQueue<T> {
     private static final long IDLE_ITERATION_NANOS = MICROSECONDS.toNanos(100);
     private static final int MAX_WAIT_PER_SLICE_TIME = 3;
 
-    /** A slice that the operating system has preempted must not stop the builds for long. */
+    /** A slice that the operating system has preempted must not stop the jobs for long. */
     private static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(10);
 
     private final EventLoop loop;
-    private final Consumer<Stage> sliceRunner;
-    private final SequencedSet<Stage> stages = new LinkedHashSet<>();
+    private final Consumer<T> sliceRunner;
+    private final SequencedSet<T> jobs = new LinkedHashSet<>();
     private boolean isScheduled;
     private long scheduledNanos;
     private long deadlineNanos;
 
-    BuildQueue(EventLoop loop, Consumer<Stage> sliceRunner) {
+    public IdleQueue(EventLoop loop, Consumer<T> sliceRunner) {
         this.loop = loop;
         this.sliceRunner = sliceRunner;
         deadlineNanos = loop.nowNanos();
     }
 
-    void add(Stage stage) {
-        stages.add(stage);
+    /** Requests one slice of {@code job}, unless one is already due. */
+    public void add(T job) {
+        jobs.add(job);
         scheduleIfDue();
     }
 
-    void remove(Stage stage) {
-        stages.remove(stage);
+    public void remove(T job) {
+        jobs.remove(job);
     }
 
     private void scheduleIfDue() {
-        if (!isScheduled && !stages.isEmpty()) {
+        if (!isScheduled && !jobs.isEmpty()) {
             isScheduled = true;
             scheduledNanos = loop.nowNanos();
             loop.executeAtLowPriority(this::runSliceIfIdle);
@@ -51,8 +52,8 @@ final class BuildQueue {
 
     private void runSliceIfIdle() {
         long startNanos = loop.nowNanos();
-        if (!stages.isEmpty() && (startNanos - scheduledNanos < IDLE_ITERATION_NANOS || startNanos >= deadlineNanos)) {
-            sliceRunner.accept(stages.removeFirst());
+        if (!jobs.isEmpty() && (startNanos - scheduledNanos < IDLE_ITERATION_NANOS || startNanos >= deadlineNanos)) {
+            sliceRunner.accept(jobs.removeFirst());
             long endNanos = loop.nowNanos();
             deadlineNanos = endNanos + Math.min(MAX_WAIT_PER_SLICE_TIME * (endNanos - startNanos), MAX_WAIT_NANOS);
         }
