@@ -52,3 +52,12 @@ The lane stops at the first shard with more than a small page, and skips a shard
 The round in which all shards confirm their positions was then 45% of the profile. Under `latest`, the controller's confirmed cut already covers every acknowledged write, which is what the manual promises. We first meant to
 drop the round there. But the catalog shows a transaction's DDL before its rows are acknowledged, a row lock passes on before the acknowledgement too, and a commit whose acknowledgement was lost could stay hidden for as long
 as its shard made no report. So a client's query skips the round only if its transaction has no write or row lock, and its node has made one for the same catalog version within 100 ms.
+
+Each shard also looked up the marker of a dropped table, which is a second read of RocksDB. It now does so only if the store's range was empty. On three busy cores, the builds alternated on one data directory with 600,000 orders:
+
+| CPU of all nodes per query, us | Always | Only if empty |
+| --- | --- | --- |
+| The first 20 orders by key | 511; 459; 429 | 208; 188; 148 |
+| 20 orders from a random key | 2,941; 3,749; 3,386 | 3,586; 3,050; 3,127 |
+
+The second row is still 64 seeks in several sorted runs, and nothing here changes that.

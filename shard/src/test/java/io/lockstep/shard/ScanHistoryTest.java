@@ -3,7 +3,11 @@ package io.lockstep.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
 import io.lockstep.protocol.shard.ShardMessage.ScanRequest.Access;
+import io.lockstep.sql.SqlError;
+import io.lockstep.storage.KeyCodec;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,5 +48,27 @@ class ScanHistoryTest {
                                     ? expected.rows()
                                     : expected.rows().reversed());
         }
+    }
+
+    /** With unwritten changes, these reads need no pinned state. */
+    @ParameterizedTest
+    @EnumSource(names = {"FORWARD", "ONE_KEY"})
+    void refusesADeletedTableInsteadOfFindingItEmpty(Access access) {
+        cluster.applyDdl("CREATE TABLE dropped (id bigint PRIMARY KEY)");
+        cluster.commit(1, "INSERT INTO dropped VALUES (1)");
+        int storageId = cluster.getStorageId("dropped");
+        cluster.applyDdl("DROP TABLE dropped");
+        cluster.simulation.runFor(Duration.ofSeconds(70));
+        cluster.commit(1, "INSERT INTO items VALUES (1, 1, 1)");
+        byte[] key = KeyCodec.encodeValue(1L);
+        int shardId = KeyCodec.partitionOf(key, ShardCluster.SHARD_COUNT);
+        var request =
+                new ScanRequest(cluster.awaitCut(), shardId, storageId, key, KeyCodec.prefixEnd(key), 64, access, null);
+
+        Object outcome = cluster.await(callback -> cluster.scanner.scan(request, callback::accept, callback::accept));
+
+        assertThat(outcome)
+                .isInstanceOfSatisfying(
+                        SqlError.class, error -> assertThat(error.sqlState()).isEqualTo("72000"));
     }
 }

@@ -2,6 +2,7 @@ package io.lockstep.shard.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.GroupScanPage;
 import io.lockstep.protocol.shard.ShardMessage.GroupScanRequest;
 import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupScanService {
     private static final int MAX_RUNNING_READS = 256;
+
+    private static final Message TABLE_DROPPED = new ShardMessage.ScanRefusal(/* expired= */ true);
 
     private final EventLoop loop;
     private final ShardStore store;
@@ -89,7 +92,7 @@ public final class GroupScanService {
     }
 
     /** Stops at the first shard that has more than a small page, because the others are then better read in parallel. */
-    private static GroupScanPage readShards(
+    private static Message readShards(
             StateSnapshot snapshot, ScanRequest template, List<RecentPageReader.Input> inputs, IntList skippedIds) {
         PageRows rows = PageRows.createForGroup(
                 ScanFragment.decode(requireNonNull(template.fragment())),
@@ -100,9 +103,12 @@ public final class GroupScanService {
         while (finishedCount < inputs.size() && nextKey == null) {
             PageReader reader = inputs.get(finishedCount).openReader(snapshot);
             if (reader == null) {
-                break;
+                return TABLE_DROPPED;
             }
             reader.scanRows(rows);
+            if (reader.hasReadDroppedTable()) {
+                return TABLE_DROPPED;
+            }
             scannedRowCount += reader.getScannedRowCount();
             nextKey = reader.getNextKey();
             finishedCount += nextKey == null ? 1 : 0;

@@ -45,6 +45,7 @@ final class PageReader {
     private int scannedBytes;
     private final int maxRowBytes;
     private int refusedRowBytes;
+    private boolean hasEmptyStoredRange;
 
     /** The storage key of the first row that did not fit. */
     private byte @Nullable [] unreadKey;
@@ -67,6 +68,14 @@ final class PageReader {
 
     static boolean isTableDropped(StateSnapshot snapshot, ScanRequest request) {
         return snapshot.get(StorageKeys.forDroppedTable(request.shardId(), Math.abs(request.storageId()))) != null;
+    }
+
+    /**
+     * Returns whether the rows that were read are void. A table's rows vanish together with the arrival of its marker, so only a
+     * read that has found the store empty needs to look that up.
+     */
+    boolean hasReadDroppedTable() {
+        return hasEmptyStoredRange && isTableDropped(snapshot, request);
     }
 
     Message readPage() {
@@ -124,7 +133,7 @@ final class PageReader {
                     false,
                     entry -> addRow(entry, rows));
         } else {
-            OverlayScan.Base stored = OverlayScan.Base.of(snapshot, request.isSmall());
+            OverlayScan.Base stored = this::scanStore;
             OverlayScan.run(
                     edge == null ? stored : (start, end, _, visitor) -> edge.scan(stored, start, end, visitor),
                     changes,
@@ -135,8 +144,17 @@ final class PageReader {
         }
     }
 
+    private void scanStore(byte[] from, byte[] to, boolean isReverse, Predicate<ScannedEntry> visitor) {
+        hasEmptyStoredRange = true;
+        snapshot.scanInPlace(from, to, isReverse, request.isSmall(), entry -> {
+            hasEmptyStoredRange = false;
+            return visitor.test(entry);
+        });
+    }
+
     private void lookUpRow(byte[] key, Predicate<ScannedEntry> visitor) {
         byte[] row = snapshot.get(key);
+        hasEmptyStoredRange = row == null;
         if (row != null) {
             var _ = visitor.test(ScannedEntry.of(key, row));
         }

@@ -23,14 +23,14 @@ final class RecentPageReader {
 
     /** What a read needs besides a snapshot of the store, which must be opened in the same task of the loop. */
     record Input(ScanRequest request, TableEdgeCache edges, Object storeVersion, List<ChangeView> changes) {
-        /** Returns null if the table has been dropped. Blocks. */
+        /** May return null if the table has been dropped; otherwise see {@link PageReader#hasReadDroppedTable}. Blocks. */
         @Nullable
         PageReader openReader(StateSnapshot snapshot) {
             TableEdge edge = edges.findEdge(storeVersion, request);
-            if ((edge == null || !edge.isComplete()) && PageReader.isTableDropped(snapshot, request)) {
-                return null;
-            }
             if (edge == null && TableEdgeCache.isWorthCaching(request)) {
+                if (PageReader.isTableDropped(snapshot, request)) {
+                    return null;
+                }
                 edge = new TableEdge(OverlayScan.Base.of(snapshot, /* fillsCache= */ true), request);
                 edges.putEdge(storeVersion, request, edge);
             }
@@ -105,7 +105,11 @@ final class RecentPageReader {
     private static Message readPage(StateSnapshot snapshot, Input input) {
         try (snapshot) {
             PageReader reader = input.openReader(snapshot);
-            return reader == null ? new ShardMessage.ScanRefusal(true) : reader.readPage();
+            if (reader == null) {
+                return new ShardMessage.ScanRefusal(true);
+            }
+            Message page = reader.readPage();
+            return reader.hasReadDroppedTable() ? new ShardMessage.ScanRefusal(true) : page;
         }
     }
 }
