@@ -31,7 +31,8 @@ Twelve machines of four cores and 2 million products, alternating every 10 s ([m
 | Cache of checked keys | 8,618 | 16, 17, 14, 13 | 502, 150, 48, 62 | 61,000 | 15.7 |
 | Loaded set | 0 | 11, 11, 15, 9 | 37, 34, 77, 24 | 50,000 | 15.0 |
 
-30 million products have not been measured. By estimate, 48 cold lanes then scan for several minutes on about eight cores in all. If that matters, let a leader keep its encoded pages, since all lanes ask for the same ones.
+With 30 million products on 64 machines, the first four minutes of a bulk load ran at a third of its later rate, because every batch asked all shards. Each lane needed 15,000 pages and had four in flight, at about 60 ms each.
+It may now have 64, which by that arithmetic takes 15 s, and about 20 s of each machine's CPU time for the scans. That has not been measured.
 
 ## Deleted parents
 

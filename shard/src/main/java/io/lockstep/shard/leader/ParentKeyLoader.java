@@ -23,7 +23,10 @@ import java.util.SequencedMap;
  */
 final class ParentKeyLoader {
     private static final int MISSES_PER_PAGE = 8;
-    private static final int MAX_PAGES_IN_FLIGHT = 4;
+
+    /** A page takes a round trip and a cut, and 30 million keys are 15,000 pages. Only a bulk load misses often enough for this many. */
+    private static final int MAX_PAGES_IN_FLIGHT = 64;
+
     private static final int MAX_CURSOR_COUNT = 8192;
     private static final int CURSOR_KEY_BYTES = RemoteReferences.PRIMARY_KEY_OFFSET;
 
