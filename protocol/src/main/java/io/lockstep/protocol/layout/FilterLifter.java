@@ -31,17 +31,22 @@ final class FilterLifter {
     /** Whether it also lifts the conditions that use only a joined table. */
     private final boolean liftsLookupFilters;
 
-    private FilterLifter(boolean liftsLookupFilters) {
+    /** Whether it also lifts a filter that a lower view's projection separates from the join. */
+    private final boolean liftsAboveProjections;
+
+    private FilterLifter(boolean liftsLookupFilters, boolean liftsAboveProjections) {
+        this.liftsAboveProjections = liftsAboveProjections;
         this.liftsLookupFilters = liftsLookupFilters;
     }
 
     /** Returns null if the search for the lookups of {@code query} takes too long. */
     static @Nullable IndexLayout planLayout(Plan query, List<SortKey> keys, int viewPartitionCount) {
         // Of equally good layouts, the first stores the fewest rows that the view discards.
-        IndexLayout joinFiltered = new FilterLifter(false).planRelaxed(query, keys, viewPartitionCount);
+        IndexLayout joinFiltered = new FilterLifter(false, false).planRelaxed(query, keys, viewPartitionCount);
         return Stream.of(
                         joinFiltered != null ? joinFiltered : planLookups(query, keys, viewPartitionCount),
-                        new FilterLifter(true).planRelaxed(query, keys, viewPartitionCount))
+                        new FilterLifter(true, false).planRelaxed(query, keys, viewPartitionCount),
+                        new FilterLifter(true, true).planRelaxed(query, keys, viewPartitionCount))
                 .filter(Objects::nonNull)
                 .min(Comparator.comparingLong(layout -> countJoins(layout.spine())))
                 .orElse(null);
@@ -120,7 +125,7 @@ final class FilterLifter {
                                 .toList());
             }
             case Plan.Filter filter
-            when filter.input() instanceof Plan.Join -> {
+            when isJoin(filter.input()) -> {
                 Relaxed input = removeConditions(filter.input());
                 yield new Relaxed(input.plan, append(input.conditions, filter.predicate()));
             }
@@ -129,6 +134,13 @@ final class FilterLifter {
             case Plan.Join join when join.kind() != Plan.JoinKind.FULL -> removeJoinConditions(join);
             default -> new Relaxed(plan, List.of());
         };
+    }
+
+    private boolean isJoin(Plan plan) {
+        return plan instanceof Plan.Join
+                || (liftsAboveProjections
+                        && (plan instanceof Plan.Project || plan instanceof Plan.Filter)
+                        && isJoin(Plans.getInputs(plan).getFirst()));
     }
 
     /** The right input keeps its conditions, since no read could guard its expressions. An outer join to it lifts them. */
