@@ -7,6 +7,7 @@
 #   reprice   times three repricings of the best seller, each until the sorted view shows it
 #   reads     reads each page alone, as fast as possible
 #   saturate  runs the mix in a closed loop
+#   create:NAME, run:NAME  pass bench/fan-outs/NAME.sql to time-fan-outs.sh, without the mix
 set -euo pipefail
 
 : "${SERVER_CPUS:=0,1,2,3,4,5}" "${CLIENT_CPUS:=6-9}" "${NODES:=3}" "${NODE_MEMORY:=12g}" "${PORT:=6400}"
@@ -29,7 +30,7 @@ time_sql() {
   echo "$1: $(((${EPOCHREALTIME/./} - start_micros) / 1000)) ms"
 }
 
-run_pages() { DURATION=$1 run_client "$bench/time-fan-outs.sh" "$LOCKSTEP_URL" "$bench/fan-outs/nestmarket.sql" "$2"; }
+run_pages() { DURATION=$1 run_client "$bench/time-fan-outs.sh" "$LOCKSTEP_URL" "$bench/fan-outs/${3:-nestmarket}.sql" "$2"; }
 
 run_mix() {
   run_client "$lockstep" bench run --customers "$CUSTOMERS" --products "$PRODUCTS" --seed "$RANDOM" --threads 3 \
@@ -73,6 +74,9 @@ for scenario in "$@"; do
   reprice) for _ in 1 2 3; do time_sql "repricing and read" "$reprice = 1" "$read_sorted_page"; done ;;
   reads) run_pages 2 saturate ;;
   saturate) run_mix ;;
+  create:* | run:*) run_pages "$DURATION" "${scenario%:*}" "${scenario#*:}" ;;
   *) echo "unknown scenario: $scenario" >&2 && exit 2 ;;
   esac
 done
+# A projector that stops before the first checkpoint of a view builds it again.
+[[ $scenario != load && $scenario != create:* ]] || sleep 25
