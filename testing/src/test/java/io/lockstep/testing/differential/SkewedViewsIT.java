@@ -69,7 +69,7 @@ class SkewedViewsIT {
     private static final String UNGROUPED_ORDERS =
             "(SELECT *, count(*) OVER (PARTITION BY customer, product, paid) n FROM o) t WHERE n < 32";
     private static final ImmutableList<Threshold> THRESHOLDS = ImmutableList.of(
-            new Threshold(32, "o WHERE customer = 0 AND product = 1 AND paid = 1"),
+            new Threshold(32, "o WHERE customer = 0 AND product = 0 AND paid = 2"),
             new Threshold(32, UNGROUPED_ORDERS + " AND product = 7"),
             new Threshold(1024, UNGROUPED_ORDERS + " AND customer = 0"),
             new Threshold(8192, "o WHERE customer = 0"),
