@@ -78,5 +78,5 @@ for scenario in "$@"; do
   *) echo "unknown scenario: $scenario" >&2 && exit 2 ;;
   esac
 done
-# A projector that stops before the first checkpoint of a view builds it again.
-[[ $scenario != load && $scenario != create:* ]] || sleep 25
+# Without a checkpoint, the next call would compute the large change again while it measures.
+[[ $scenario != bulk && $scenario != reprice ]] || sleep 45

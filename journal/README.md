@@ -66,6 +66,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Deferring the fan-outs of a burst](design/fan-out-backlogs.md)
 - [Sorting and filtering by a joined column](design/joined-sort-keys.md)
 - [Joining popular rows in the read](design/read-time-joins.md)
+- [The slowest reads of the price views](design/price-view-tails.md)
 - [Ranks, subqueries and lists in views](design/page-views.md)
 - [Backpressure from views](design/backpressure.md)
 - [One dataflow per index](design/dataflow-per-index.md)

@@ -21,7 +21,7 @@ All replicas of a stage must emit the same frames, and all partitions must skip 
 | **The join buffers large changes, and applies them at the end of a span** | A span now contains cuts that a node may know without knowing the span |
 
 The steps stay as they are. `FanOutBuffer` collects the net changes of a join's input, whether they come from a table, an aggregate or an exchange.
-`FanOutBudget` counts the rewritten rows as a debt, which is a function of the input and so equal in all replicas. A stage in debt stops at its next large change.
+`FanOutBudget` counts the rewritten rows as a debt, which is a function of the input and of [the cuts' times](price-view-tails.md), and so equal in all replicas. A stage in debt stops at its next large change.
 Once the view has applied the cut before that one, the controller announces a span from there to a cut that it makes in the same log entry.
 So a second fan-out starts only when the first has been applied.
 

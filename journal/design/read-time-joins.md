@@ -73,4 +73,5 @@ A planted bug that keeps the entry of a group that has become small was not dete
   Builds were running on the same machine. With the first order of the tests, it took 4 s, pages had 13 ms, token reads 202 ms, and the sorted view needed 35 s.
 - A flat fan-out still runs on one projector loop and one view thread. A million rows of a sorted index took 1.9 to 2.4 s, with four times as many profile samples in the view's writer as in the projector.
   Applying moved rows as two ascending runs (`ChangeQueue`) took a third off the writer's samples, and gave 1.4 to 2.0 s, in five repricings each. Three million rows in 0.5 s need several writers for one key.
-- A filter or key on the spine that can fail, such as `id % 10`, keeps an inner join flat, because the spine would evaluate it for rows without a match.
+
+[A later entry](price-view-tails.md) continues with these.

@@ -88,7 +88,12 @@ class JoinedColumnLayoutSimulationTest {
                     "b DESC",
                     "id"),
             new View(FILTERED, "SELECT seller, share, label, id FROM shares WHERE share > 3 OR label = ''", "a", "id"),
-            new View(FILTERED, "SELECT seller, 24 / (share - 4), label, id FROM shares WHERE share <> 4", "a", "b", "id"),
+            new View(
+                    FILTERED,
+                    "SELECT seller, 24 / (share - 4), label, id FROM shares WHERE share <> 4",
+                    "a",
+                    "b",
+                    "id"),
             new View(GROUPED, "SELECT o.bucket, p.price, o.note, o.id" + ORDERS, "a", "b DESC", "id"),
             new View(GROUPED, "SELECT o.seller, p.price * o.id, o.note, o.id" + ORDERS, "a", "b", "id"),
             new View(
@@ -256,8 +261,9 @@ class JoinedColumnLayoutSimulationTest {
         session.execute(
                 "CREATE MATERIALIZED VIEW totals AS SELECT o.seller, o.bucket, sum(p.price::int) AS total, min(p.price) AS lowest"
                         + ORDERS + " GROUP BY 1, 2");
-        session.execute("CREATE MATERIALIZED VIEW shares AS SELECT o.seller, 12 / (p.price - o.quantity) AS share, p.label, o.id"
-                + ORDERS + " WHERE p.price > o.quantity");
+        session.execute(
+                "CREATE MATERIALIZED VIEW shares AS SELECT o.seller, 12 / (p.price - o.quantity) AS share, p.label, o.id"
+                        + ORDERS + " WHERE p.price > o.quantity");
         changeRows(150);
         IntStream.range(0, VIEWS.size()).forEach(i -> createView("v" + i, VIEWS.get(i)));
         int nonEmptyCount = 0;

@@ -1,0 +1,74 @@
+# The slowest reads of the price views
+
+## Problem
+
+[The read-time layouts](read-time-joins.md) left token reads of up to 857 ms, a bulk repricing that got a third of the concurrent writes refused, and flat joins
+beside any filter that can fail. **The targets still do not hold at the standard size**; the last section says what stands in the way.
+
+We wrote two more schemas before changing anything for them, `brokerage.sql` and `parcels.sql` in `bench/fan-outs/`, and compared 26 page definitions of a marketplace with
+PostgreSQL while its tables grew from 2,000 to 24,000 order lines, changed and shrank. 23 pages were accepted and equal at all four points; the others use recursion, `now()` and full-text search.
+
+## What we found
+
+| Cause | How we knew | Change |
+| --- | --- | --- |
+| The fan-out debt was repaid per cut, so a quiet cluster deferred moderate fan-outs | In the simulator, 10,000 rows twice a second took 263 ms | It is repaid by the cuts' times, at 400,000 rows a second |
+| A large filtered key rewrote every row that still passed | The join emits both halves of an update for each match | `UnchangedRowFilter` drops equal pairs. A repricing that changes 10 results of 1,000 sends 11 changes |
+| A stage that was mostly dirty made each slice scan all pages of the cache | 437 profile samples, against 373 in the operators, during a build of the sorted view | `StateCache` skips each page once |
+| A page whose groups used up its work budget returned no row and the same continuation | `jsonb_agg` of built objects never returned for a customer with 500 orders | The batch that has been computed is written |
+| Any expression below the join that can fail, even `->>`, kept a filter flat | `id % 10` | Only the expressions above a lifted condition count, and division by a constant is safe |
+| A filter on a lower view's computed column was not lifted | `CREATE` gave its notice for `late_parcels` | `FilterLifter` also looks through projections |
+| Small transactions were paced for the lag that one large cut left | The refusals began when the views advanced again | See [backpressure](backpressure.md#large-transactions) |
+
+A replica's own clock cannot repay the debt, because replicas must defer the same changes. A cut's time is the same everywhere, but old cuts have to be fetched,
+so only a step with a large change asks for it.
+
+## The other schemas
+
+One node of 12g on six otherwise idle cores. Commit eb708935 with the last change to `FilterLifter` alternated three times with a copy in which the first three changes and the pacing were undone.
+Each run lasted 8 s, with 2,000 reads and ten changes a second from one pool. The figures are milliseconds from a change to its page.
+
+| Page | Before: medians; slowest | After: medians; slowest | Affected by |
+| --- | --- | --- | --- |
+| Parcels: summary | 28, 23, 36; 326, 235, 359 | 27, 22, 15; 70, 69, 56 | The debt |
+| Parcels: arrivals | 178, 169, 133; 437, 533, 281 | 156, 140, 102; 418, 284, 481 | The debt |
+| Parcels: late | 7, 9, 5; 27, 14, 32 | 9, 6, 5; 22, 12, 18 | |
+| Parcels: p99 of the other reads | 40, 235, 44 | 6, 10, 5 | The debt |
+| Brokerage: losses | 51, 110, 48; 278, 330, 341 | 46, 24, 27; 206, 35, 150 | The debt and the unchanged rows |
+| Brokerage: positions and worth | 4 to 7; 26 | 4 to 6; 38 | |
+| Billing: balance | 37, 37, 61; 795, 308, 1,157 | 33, 50, 24; 789, 966, 436 | |
+
+No read failed, but three pages miss 100 ms. By our estimate, `arrivals` rewrites 44,000 rows for each change, in about 60 shops that are too large to be sorted by the read and too small for groups.
+Billing ran first after each restart, on cold code, and its other reads had a p99 of 150 to 450 ms in both versions.
+
+## The standard size
+
+Three nodes of 10g on six cores, 13 million orders, the mix at 60,000 operations a second, and the pool of 20 connections at ten repricings a second. **The procedure was faulty:** each run began 15 s after a restart, and
+the run before it had ended with a bulk repricing, which the projectors then computed again. Two of three runs failed for that lag. The script now waits for the checkpoints, but we have not repeated the runs.
+
+| Slowest read after a repricing, ms | Sorted by price | `price_drops` | Sum by seller | `cart_total` | The mix's p99: page; write; token read |
+| --- | --- | --- | --- | --- | --- |
+| The third run | 418 | 254 | 91 | 50 | 11; 29; 22 |
+| One run on one node with three busy cores, at 30,000 a second, before the changes above | 29 | 18 | 27 | 22 | 7; 12; 14 |
+
+With the same three nodes and `join_strategy = 'flat'`, a repricing of 3 million orders in three views took 8.7 to 16.7 s in nine trials. The layouts took 45 to 61 ms in three, with the start of `psql`.
+
+## Repricing 100,000 products
+
+| | Statement, s | p99 of pages, ms | Of writes | Of token reads | Writes refused |
+| --- | --- | --- | --- | --- | --- |
+| One node, 4 million orders, 100,000 operations a second: before | 5.5, 1.9, 2.0 | 54, 133, 15 | 2,376, 305, 297 | 508, 510, 424 | None |
+| The same, after | 6.1, 1.3, 1.9 | 21, 11, 13 | 4,981, 138, 350 | 741, 494, 315 | None |
+| The three nodes at the standard size, after | 6.8, 4.9, 6.1 | 57, 100, 38 | 1,884, 942, 1,401 | 3,113, 5,014, 4,325 | 0, 28%, 4% |
+
+The first two rows alternated. The sorted view followed 2.4 to 3.6 s later in them, and 17 to 22 s later in the third, whose runs also began just after a restart. A concurrent price change waits for the statement's row locks.
+
+## What stands in the way
+
+- **Backlogged stages share their loop equally.** With timers in each stage, `seller_totals`, which has no join, ran for 58 ms and waited 3,194 ms for its turns among the price views. Its lag then delays token reads and starts the pacing.
+  Every second slice should go to the stage that is closest to the latest cut. We did not build that, because we could no longer measure it.
+- **The price views' state exceeds the cache on nodes of 10g.** A lagging sorted view waited for the store over half as long as it ran, and up to 1.4 s for its own checkpoints.
+- **A flat fan-out costs far more CPU time than its target allows.** For 3 million moved rows, a profile had 3,200 samples in the view's writer, 3,200 in compressing frames and blocks, 1,600 in the join, and 1,100 in reading spilled
+  frames back and vacuuming. The writer's third took about 4 s on busy cores. Half a second on six cores is 3 core-seconds for three replicas, so parallel writers alone cannot reach it; the change would have to stay one range operation, as a group entry is.
+- **A filtered key of over 8,192 rows is still visited.** Without a fan-out, a read may have to skip any number of its rows. For a filter that compares one spine column with the lookup, a group could ignore that column,
+  keep its maximum in the entry, and let the read filter its rows. A group with few passing rows would still be scanned whole.
