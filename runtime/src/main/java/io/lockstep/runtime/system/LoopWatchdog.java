@@ -14,6 +14,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Ends a node on which one task of an event loop does not finish, and stores the task's owner. It measures the CPU time
@@ -34,6 +36,11 @@ final class LoopWatchdog {
      */
     private static final long MAX_BUSY_TASK_CPU_NANOS = SECONDS.toNanos(2);
 
+    /** A task that exceeds this CPU time is logged. It delays everything on its loop for longer than a failover takes. */
+    private static final long SLOW_TASK_CPU_NANOS = SECONDS.toNanos(1);
+
+    private static final Logger LOG = LoggerFactory.getLogger(LoopWatchdog.class);
+
     /** The task that a loop was running at the last check. */
     private static final class TaskSample {
         final SystemEventLoop loop;
@@ -41,6 +48,7 @@ final class LoopWatchdog {
         long startCpuNanos;
         long usedCpuNanos;
         boolean hasProgressed;
+        long loggedTaskCount = -1;
 
         @Nullable
         TaskOwner owner;
@@ -86,6 +94,7 @@ final class LoopWatchdog {
     void checkLoops() {
         samples.forEach(TaskSample::updateUsage);
         reportLongTasks();
+        samples.forEach(LoopWatchdog::logIfSlow);
         samples.stream()
                 .filter(sample -> sample.usedCpuNanos > maxTaskCpuNanos)
                 .findFirst()
@@ -117,17 +126,30 @@ final class LoopWatchdog {
         return sample.usedCpuNanos > maxTaskCpuNanos / 2;
     }
 
+    private static void logIfSlow(TaskSample sample) {
+        if (sample.usedCpuNanos > SLOW_TASK_CPU_NANOS && sample.loggedTaskCount != sample.taskCount) {
+            sample.loggedTaskCount = sample.taskCount;
+            LOG.warn("A task delays its event loop", describeTask(sample, "slow"));
+        }
+    }
+
     private void reportStuckTask(TaskSample stuck) {
-        var failure = new IllegalStateException("an event loop is stuck: one task has used %d s of CPU time for %s"
-                .formatted(
-                        NANOSECONDS.toSeconds(stuck.usedCpuNanos),
-                        stuck.owner == null ? "no known request or view" : stuck.owner));
+        Throwable failure = describeTask(stuck, "stuck");
         try {
-            failure.setStackTrace(stuck.loop.getStackTrace());
             StuckOwners.addOwners(disk, listStuckOwners());
         } finally {
             onStuck.accept(failure);
         }
+    }
+
+    private static Throwable describeTask(TaskSample sample, String state) {
+        var description = new IllegalStateException("an event loop is %s: one task has used %d s of CPU time for %s"
+                .formatted(
+                        state,
+                        NANOSECONDS.toSeconds(sample.usedCpuNanos),
+                        sample.owner == null ? "no known request or view" : sample.owner));
+        description.setStackTrace(sample.loop.getStackTrace());
+        return description;
     }
 
     /** Includes the loops that became stuck slightly later, each of which would otherwise cost another restart. */

@@ -34,8 +34,8 @@ class LargeCatalogIT {
                             .mapToObj(index -> "v" + index)
                             .toArray(String[]::new));
 
-            assertThat(cluster.countElectionsOutsideRestarts())
-                    .as("controller elections outside the restarts")
+            assertThat(cluster.countSlowTasksOutsideRestarts())
+                    .as("tasks that held an event loop outside the restarts")
                     .isZero();
         }
     }

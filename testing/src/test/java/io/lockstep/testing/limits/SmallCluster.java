@@ -30,8 +30,8 @@ final class SmallCluster implements AutoCloseable {
 
     private final TestCluster nodes;
     private final PageProbe probe;
-    private long electionCountAtStop;
-    private long restartElectionCount;
+    private long slowTaskCountAtStop;
+    private long restartSlowTaskCount;
 
     private SmallCluster(TestCluster nodes) throws IOException, SQLException {
         this.nodes = nodes;
@@ -122,10 +122,9 @@ final class SmallCluster implements AutoCloseable {
         System.out.println("Unrelated page during " + name + ": " + probe.takeSummary());
     }
 
-    /** A leader that a busy test machine stalls hands over, which is no election. One whose event loop is delayed counts. */
-    long countElectionsOutsideRestarts() throws IOException {
-        long handoverCount = countLogLines("The machine of the controller's leader is impaired");
-        return Math.max(0, countControllerElections() - restartElectionCount - handoverCount);
+    /** Counts the tasks that have held an event loop for 1 s of CPU time. Unlike an election, a busy test machine causes none. */
+    long countSlowTasksOutsideRestarts() throws IOException {
+        return countSlowTasks() - restartSlowTaskCount;
     }
 
     @Override
@@ -136,24 +135,20 @@ final class SmallCluster implements AutoCloseable {
     }
 
     private void startObservation() throws IOException, SQLException {
-        restartElectionCount += countControllerElections() - electionCountAtStop;
+        restartSlowTaskCount += countSlowTasks() - slowTaskCountAtStop;
         probe.start();
     }
 
     private void stopObservation() throws IOException {
         probe.stop();
-        electionCountAtStop = countControllerElections();
+        slowTaskCountAtStop = countSlowTasks();
     }
 
-    private long countControllerElections() throws IOException {
-        return countLogLines("Leading the controller");
-    }
-
-    private long countLogLines(String text) throws IOException {
+    private long countSlowTasks() throws IOException {
         long count = 0;
         for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
             count += Files.readAllLines(nodes.directory().resolve("node-" + nodeId + ".log")).stream()
-                    .filter(line -> line.contains(text))
+                    .filter(line -> line.contains("A task delays its event loop"))
                     .count();
         }
         return count;
