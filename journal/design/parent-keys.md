@@ -32,7 +32,7 @@ Twelve machines of four cores and 2 million products, alternating every 10 s ([m
 | Loaded set | 0 | 11, 11, 15, 9 | 37, 34, 77, 24 | 50,000 | 15.0 |
 
 With 30 million products on 64 machines, the first four minutes of a bulk load ran at a third of its later rate, because every batch asked all shards. Each lane needed 15,000 pages and had four in flight, at about 60 ms each.
-It may now have 64, which by that arithmetic takes 15 s, and about 20 s of each machine's CPU time for the scans. That has not been measured.
+It may now have 64. With 32, after a restart of the same cluster, that phase took about a minute.
 
 ## Deleted parents
 

@@ -68,8 +68,7 @@ A load of 253 million orders on 24 machines took about 690 s with these changes 
 
 ## What is not done
 
-- **Random insertions into an index that exceeds memory** cost a read and a write of one chunk each, on one checkpoint thread per replica. That slows a load or a build of `seller_dashboard`, but not of `order_history`, whose rows
-  arrive by customer. The remedy is to sort the backlog on disk and merge it in key order.
+- **Random insertions into an index that exceeds memory** cost a read and a write of one chunk each, on one checkpoint thread per replica. A build avoids that by [sorting its rows](parallel-builds.md), but a load into an existing view does not.
 - **A projector keeps the whole output of a build** until every replica has stored it, because a stage has no checkpoint within a cut. That is the largest item of a rebuild.
 - **Retention still follows memory.** A node keeps 16 bytes of log per byte of its index memory, about 18 GB on a machine of 32 GiB, and the controller 64 MiB of cuts, about 40 minutes. Neither limits this run unless the rebuild is very slow. No job depends on the 60-minute pin
   of a transaction any more.
