@@ -3,6 +3,7 @@ package io.lockstep.shard;
 import static io.lockstep.shard.ShardCluster.OPTIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.ShardTransaction;
@@ -78,6 +79,18 @@ class InteractiveTransactionTest {
         assertThat(commitWithLockTimeout(INCREMENT).error().sqlState()).isEqualTo("55P03");
         transaction.rollback();
         assertThat(ShardCluster.formatRows(commitWithLockTimeout(INCREMENT))).containsExactly("[1]");
+    }
+
+    @Test
+    void lockOfAKilledGatewayEndsWithinASecond() {
+        cluster.simulation.node(ShardCluster.CLIENT_NODE_ID).kill();
+        ShardClient other = new ShardClient(cluster.simulation.node(4).start(), 0, cluster.view);
+        List<ShardResult> results = new ArrayList<>();
+
+        other.begin(List.of(KEY), _ -> true).commit(cluster.prepareAll(INCREMENT), OPTIONS, results::add);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(results).map(ShardCluster::formatRows).containsExactly(List.of("[1]"));
     }
 
     @Test

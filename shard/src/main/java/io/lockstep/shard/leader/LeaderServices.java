@@ -9,6 +9,7 @@ import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.PeerHealth;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.memory.MemoryReservation;
@@ -34,6 +35,7 @@ public final class LeaderServices {
     private static final int MAX_SPARE_COUNT = 16;
 
     final EventLoop loop;
+    final PeerHealth peerHealth;
     final Endpoint endpoint;
     final ResponseSender responses;
     final ClusterView cluster;
@@ -89,6 +91,7 @@ public final class LeaderServices {
             LeaderMemory pools,
             long memoryBytes) {
         this.loop = endpoint.loop();
+        this.peerHealth = runtime.network().getPeerHealth();
         this.secretRandom = runtime.secretRandom();
         this.endpoint = endpoint;
         this.responses = new ResponseSender(endpoint);

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The locks and the uncommitted changes of one transaction on a leader. */
 final class Transaction {
     final LockId.Rows id;
+    final int gatewayNodeId;
 
     final WriteSet writeSet;
     /** The definitions under which the earlier requests ran. */
@@ -55,8 +56,9 @@ final class Transaction {
     /** What this transaction adds to {@link LeaderServices#smallTransactionBytes}. */
     long smallReservedBytes;
 
-    Transaction(LockId.Rows id, WriteSet writeSet) {
+    Transaction(LockId.Rows id, int gatewayNodeId, WriteSet writeSet) {
         this.id = id;
+        this.gatewayNodeId = gatewayNodeId;
 
         this.writeSet = writeSet;
     }

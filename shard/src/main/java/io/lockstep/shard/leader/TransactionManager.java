@@ -76,7 +76,7 @@ final class TransactionManager {
 
     void execute(ActiveRequest request, Operation.Execute operation, List<CompiledPlan> plans) {
         if (operation.mode() == Mode.READ) {
-            Transaction transaction = new Transaction(READ_ID, services.takeWriteSet());
+            Transaction transaction = new Transaction(READ_ID, request.sender.nodeId(), services.takeWriteSet());
             new TransactionStep(stepContext, request, operation, plans, transaction).start();
             return;
         }
@@ -86,7 +86,7 @@ final class TransactionManager {
         if (startsTransaction && deferredStarts != null) {
             deferredStarts.add(() -> execute(request, operation, plans));
         } else if (startsTransaction) {
-            transaction = new Transaction(id, services.takeWriteSet());
+            transaction = new Transaction(id, request.sender.nodeId(), services.takeWriteSet());
             new TransactionStep(stepContext, request, operation, plans, transaction).start();
         } else if (transaction == null || transaction.runningStep != null) {
             responder.accept(request, ShardResult.ofError(shardId, ShardResult.TRANSACTION_LOST));
@@ -169,7 +169,9 @@ final class TransactionManager {
         }
         if (transaction == null) {
             transaction = new Transaction(
-                    new LockId.Rows(request.message.clientId(), assignment.transactionId()), services.takeWriteSet());
+                    new LockId.Rows(request.message.clientId(), assignment.transactionId()),
+                    request.sender.nodeId(),
+                    services.takeWriteSet());
             register(transaction, assignment.shardKeys());
         }
         if (transaction.globalId == null) {
@@ -231,6 +233,11 @@ final class TransactionManager {
         for (Transaction transaction : List.copyOf(openTransactions.values())) {
             if (transaction.runningStep != null) {
                 continue;
+            }
+            if (services.peerHealth.isStopped(transaction.gatewayNodeId)) {
+                // Nobody waits for the lease of a process that has ended. If it still runs, its next renewal undoes
+                // this.
+                transaction.ticksSinceRenewal = Math.max(transaction.ticksSinceRenewal, CONTENDED_LEASE_TICKS);
             }
             if (++transaction.ticksSinceRenewal
                     > (transaction.globalId != null

@@ -20,7 +20,7 @@ class TransactionTest {
     void distinctPlansOfOneTableShareOneSchema() {
         Catalog catalog = Catalog.EMPTY.apply(
                 ((Command.Ddl) analyzeStatement(Catalog.EMPTY, "CREATE TABLE items (id int PRIMARY KEY)")).change());
-        Transaction transaction = new Transaction(new LockId.Rows(1, 1), new WriteSet());
+        Transaction transaction = new Transaction(new LockId.Rows(1, 1), 0, new WriteSet());
         transaction.claim = new LockClaim(transaction.id, List.of(new byte[1]));
         for (int id = 0; id < 10; id++) {
             var write = (Command.Write) analyzeStatement(catalog, "INSERT INTO items VALUES (" + id + ")");
