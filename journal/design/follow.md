@@ -23,6 +23,11 @@ PostgreSQL replicates no DDL. The stream announces column names as of its own po
 are ambiguous, or if the table's file has changed together with a column. That is conservative: a `TRUNCATE` and an `ADD COLUMN` within one second, or while the follower is stopped, look the same.
 Comparing the transaction ids of the column and the rewrite would be exact only until the next `VACUUM FULL`.
 
+The first version exempted columns that were added with a default, because `VACUUM FULL` changes their catalog rows too. A comparison of 28 kinds of DDL showed that this hid `ALTER TYPE ... USING` on
+such a column for good, so the exemption is gone, at the price of a needless copy. It also only looked for rewrites once a second, and meanwhile committed the other writes of the rewriting transaction. Each batch now
+asks the source for changed files first, which is one more round trip; its effect on the lag has not been measured. That query does not wait until the batch's transactions are visible. Waiting on table locks would stop the
+follower during every long `ALTER TABLE`, and waiting on transaction ids would deadlock if the follower were a synchronous standby.
+
 ### Stale tables
 
 A stale table first stopped the command, and the remedy dropped its views. Now it is copied again at a new snapshot. The snapshot is taken before the copy, so the other tables' changes up to it are few unless the

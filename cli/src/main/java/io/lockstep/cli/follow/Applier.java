@@ -63,7 +63,7 @@ final class Applier {
         try {
             addTransactions(limitLsn);
             if (batchLsn > committedLsn) {
-                schema.checkPartitions();
+                schema.checkUnreplicatedChanges();
                 commitBatch();
             }
         } catch (SQLException e) {
@@ -81,7 +81,7 @@ final class Applier {
         while (batchLsn < lsn) {
             addTransactions(lsn);
         }
-        schema.checkPartitions();
+        schema.checkUnreplicatedChanges();
     }
 
     private void addTransactions(long limitLsn) throws SQLException, InterruptedException {

@@ -79,8 +79,15 @@ final class FollowedSchema {
         storeDefinition(copy);
     }
 
-    /** Adopts new, empty partitions. PostgreSQL replicates no other change of partitions, so each batch needs this before its commit. */
-    void checkPartitions() throws SQLException {
+    /** The stream has no sign of a rewrite or of a change of partitions, so each batch needs this before its commit. */
+    void checkUnreplicatedChanges() throws SQLException {
+        for (SourceTable current : source.fetchRewrittenTables(tables.values())) {
+            Migrations.checkRowsUnchanged(requireNonNull(tables.get(current.oid())), current);
+        }
+        adoptEmptyPartitions();
+    }
+
+    private void adoptEmptyPartitions() throws SQLException {
         List<SourceTable> partitioned =
                 tables.values().stream().filter(SourceTable::isPartitioned).toList();
         if (partitioned.isEmpty()) {

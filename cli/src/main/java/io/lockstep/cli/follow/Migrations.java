@@ -1,11 +1,13 @@
 package io.lockstep.cli.follow;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.lockstep.cli.transfer.Database;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Declaration;
 import io.lockstep.sql.catalog.Namespace;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -137,6 +139,9 @@ final class Migrations {
                                 + "\" replaced or changed twice before the follower saw the first change");
             }
         }
+        if (!Comparators.isInStrictOrder(columns, Comparator.comparingInt(SourceTable.Column::number))) {
+            throw new StaleTableException(stored, "had columns exchange their names before the follower saw that");
+        }
         SourceTable result = stored.withColumns(columns);
         return new Migration(formatAlterations(stored, result, actions), result);
     }
@@ -171,6 +176,9 @@ final class Migrations {
         if (old != null) {
             return planColumnChange(old, column);
         }
+        if (column.number() <= stored.lastColumnNumber()) {
+            throw new StaleTableException(stored, "has the column " + name + ", which is no longer generated");
+        }
         if (column.missingValue() != null) {
             return List.of(
                     "ADD COLUMN " + name + " " + column.type() + " DEFAULT " + Sql.quoteLiteral(column.missingValue()),
@@ -192,20 +200,20 @@ final class Migrations {
             reason = "was removed from the publication";
         } else if (!current.schema().equals(stored.schema())) {
             reason = "was moved to another schema";
-        } else if (reason == null && !current.keyColumnNumbers().equals(stored.keyColumnNumbers())) {
+        } else if (reason == null && current.keyOid() != stored.keyOid()) {
             reason = "has another primary key";
         } else if (!current.hasKey() && !current.hasFullIdentity()) {
             reason = "has lost REPLICA IDENTITY FULL";
         }
         for (SourceTable.Column old : stored.columns()) {
             SourceTable.Column column = current.findColumn(old.number()).orElse(old);
-            // Any rewrite, such as VACUUM FULL, also changes the columns that had a missing value.
-            if (current.fileNode() != stored.fileNode()
-                    && (column.typeOid() != old.typeOid()
-                            || column.typmod() != old.typmod()
-                            || (!column.version().equals(old.version()) && old.missingValue() == null))) {
+            // VACUUM FULL also changes a column that had a missing value, and cannot be told from ALTER TYPE ... USING.
+            if (current.fileNode() != stored.fileNode() && !column.version().equals(old.version())) {
                 reason = "was rewritten with a change of its column " + old.formatName()
                         + ", and PostgreSQL does not replicate those values";
+            } else if (column.typeOid() != old.typeOid() && !(old.isText() && column.isText())) {
+                // The stored bytes can have another text form in the new type.
+                reason = "has another type in its column " + old.formatName();
             }
         }
         if (reason != null) {

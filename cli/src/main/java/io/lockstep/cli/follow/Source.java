@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +118,21 @@ final class Source implements AutoCloseable {
     List<SourceTable> fetchTables(Connection reader, long oid) throws SQLException {
         return addPartitions(
                 reader, Sql.query(reader, row -> SourceTable.parseJson(row.getString(1)), TABLES_QUERY, slotName, oid));
+    }
+
+    /** Returns the current definitions of those {@code tables} that have been rewritten or truncated. It waits for no lock. */
+    List<SourceTable> fetchRewrittenTables(Collection<SourceTable> tables) throws SQLException {
+        List<Long> oids = Sql.query(
+                connection,
+                row -> row.getLong(1),
+                "SELECT oid::bigint FROM unnest(?::oid[], ?::oid[]) stored (oid, file_node) JOIN pg_class USING (oid) WHERE relfilenode <> file_node",
+                tables.stream().mapToLong(SourceTable::oid).toArray(),
+                tables.stream().mapToLong(SourceTable::fileNode).toArray());
+        List<SourceTable> rewritten = new ArrayList<>();
+        for (long oid : oids) {
+            rewritten.addAll(fetchTables(connection, oid));
+        }
+        return rewritten;
     }
 
     /** Returns {@code tables} with their partitions as of a position after every transaction that a stream has sent. */

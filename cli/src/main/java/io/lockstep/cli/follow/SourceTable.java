@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The definition of a table of the source. The cluster stores as JSON the one that its own table matches.
  *
  * @param fileNode changes when the table is rewritten or truncated
+ * @param lastColumnNumber also counts generated and dropped columns
+ * @param keyOid changes when the primary key is dropped and added again
  * @param keyColumnNumbers empty for a table without a primary key
  * @param hasFullIdentity whether the stream has the whole old row of an update or deletion
  * @param lookupColumnNumber without a primary key, the first column of one of its indexes
@@ -25,6 +27,8 @@ record SourceTable(
         String schema,
         String name,
         long fileNode,
+        int lastColumnNumber,
+        long keyOid,
         String keyName,
         List<Integer> keyColumnNumbers,
         boolean isPublished,
@@ -61,6 +65,10 @@ record SourceTable(
 
         boolean isFloatingPoint() {
             return castType.startsWith("real") || castType.startsWith("double precision");
+        }
+
+        boolean isText() {
+            return unsupportedType == null && (castType.equals("text") || castType.equals("character varying"));
         }
 
         PgOutput.Column toReplicatedColumn() {
@@ -159,6 +167,8 @@ record SourceTable(
                 schema,
                 name,
                 fileNode,
+                lastColumnNumber,
+                keyOid,
                 keyName,
                 keyColumnNumbers,
                 isPublished,

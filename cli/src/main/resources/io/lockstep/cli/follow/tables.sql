@@ -10,6 +10,8 @@ SELECT json_build_object(
   'schema', n.nspname,
   'name', c.relname,
   'fileNode', c.relfilenode::bigint,
+  'lastColumnNumber', c.relnatts,
+  'keyOid', coalesce(k.oid::bigint, 0),
   'keyName', coalesce(k.conname, ''),
   'keyColumnNumbers', coalesce(k.conkey, '{}'),
   'isPublished', EXISTS (

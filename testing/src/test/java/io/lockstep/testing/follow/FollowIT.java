@@ -2,6 +2,7 @@ package io.lockstep.testing.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.lockstep.testing.process.Commands;
 import java.nio.file.Files;
@@ -184,6 +185,42 @@ final class FollowIT extends FollowTestBase {
     }
 
     @Test
+    void copiesTablesAgainWhoseValuesChangedWhileItWasStopped() throws Exception {
+        record Case(String table, String extraColumn, String change) {}
+        String swap = "ALTER TABLE @ RENAME a TO x; ALTER TABLE @ RENAME b TO a; ALTER TABLE @ RENAME x TO b;";
+        List<Case> cases = List.of(
+                new Case("rewritten_default", "int DEFAULT 5", "ALTER TABLE @ ALTER c TYPE int USING c + k"),
+                new Case(
+                        "dropped_expression",
+                        "int GENERATED ALWAYS AS (a + b) STORED",
+                        "ALTER TABLE @ ALTER c DROP EXPRESSION"),
+                new Case(
+                        "new_time_zone",
+                        "timestamp DEFAULT '2020-01-01 10:00'",
+                        "SET timezone = 'UTC'; ALTER TABLE @ ALTER c TYPE timestamptz"),
+                new Case("new_text_form", "cidr DEFAULT '10.0.0.1/32'", "ALTER TABLE @ ALTER c TYPE inet"),
+                new Case("swapped_twice", "int", swap + "INSERT INTO @ VALUES (2, 20, 200);" + swap),
+                new Case("key_added_again", "int", """
+                        ALTER TABLE @ DROP CONSTRAINT @_pkey, REPLICA IDENTITY FULL; INSERT INTO @ VALUES (1, 11, 111);
+                        DELETE FROM @ WHERE a = 11; ALTER TABLE @ ADD PRIMARY KEY (k)"""));
+        for (Case each : cases) {
+            executeInSource(
+                    ("CREATE TABLE @ (k int PRIMARY KEY, a int, b int); INSERT INTO @ VALUES (1, 10, 100); ALTER TABLE @ ADD c "
+                                    + each.extraColumn)
+                            .replace("@", each.table));
+        }
+        startFollower();
+        follower.destroyForcibly().waitFor();
+
+        for (Case each : cases) {
+            executeInSource((each.change + "; INSERT INTO @ (k) VALUES (3)").replace("@", each.table));
+        }
+        startFollower();
+
+        assertAll(cases.stream().map(each -> () -> assertSameRows("TABLE " + each.table)));
+    }
+
+    @Test
     void stopsBeforeAWrongRowAndResumesWithANewCopy() throws Exception {
         executeInSource("CREATE TABLE t (k int PRIMARY KEY, v numeric); INSERT INTO t VALUES (1, 1)");
         startFollower();
@@ -208,6 +245,22 @@ final class FollowIT extends FollowTestBase {
         startFollower();
         waitForOutput("following 1 tables");
         assertSameRows("TABLE t");
+    }
+
+    @Test
+    void showsNoPartOfATransactionThatRewritesATable() throws Exception {
+        executeInSource(
+                "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1); CREATE TABLE u (k int PRIMARY KEY)");
+        startFollower();
+        // The view prevents the new copy, so the state from before the copy remains.
+        cluster.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(v) FROM t");
+        follower.destroyForcibly().waitFor();
+
+        executeInSource("BEGIN; ALTER TABLE t ALTER v TYPE text; INSERT INTO u VALUES (1); COMMIT");
+        launchFollower();
+
+        assertThat(waitForExit(2)).contains("total");
+        assertThat(queryCluster("TABLE u")).isEmpty();
     }
 
     @Test
