@@ -106,7 +106,23 @@ kept the controller for over 2 s in `SkewTest`, so that threshold stays.
 ## A slow disk
 
 With fsyncs of 100 ms, a leader handed over after 6.8 s, because its mean came from fixed windows of 5 s. `SyncTimeMonitor` now keeps a moving mean, and needs it above 50 ms for 3 s.
-A test requires that 2 s of slow fsyncs move nothing. Under load, writes queue meanwhile, and the longest took 4 s.
+A test requires that 2 s of slow fsyncs move nothing. Under load, writes queued meanwhile, and the longest took 4 s: the mean needs 0.9 s to rise, and each connection then carries only five writes a second.
+
+| Option | Verdict |
+| --- | --- |
+| Commit on the two followers' fsyncs alone | It would hide a slow disk entirely, but [the restart rule](restart-rule.md) loses data without the leader's |
+| Shorten the 3 s for everyone | A lightly loaded leader would leave for a delay that nobody notices |
+| **Three or more slow fsyncs in a row, which last 0.5 s and carry 100 entries** | Chosen. A single fsync of that length already moves the leaders |
+
+## Locks of a node that has failed
+
+The benchmark's writes are single requests, so it never showed that an open transaction kept its locks for 10 s after its node was killed. A shard's leader now ends that lease at its next tick, once the node refuses connections.
+A wrong refusal costs a transaction only if another waits for it. A paused or cut-off node still keeps its locks for 10 s, because a shorter lease would abort transactions on every long pause.
+
+## A view that no projector can serve
+
+Readiness ignored a lagging view only while each projector partition had a node that was up. If both restarted and could not catch up, as when a shard is dead, they and every restarted view node stayed `recovering` without a limit.
+Such a view is now ignored from 30 s of lag. With the usual 3 s, nodes would be ready in the middle of an ordinary recovery.
 
 ## A shard without a majority
 

@@ -115,9 +115,28 @@ The controller now names the dataflows that lag by 3 s on the nodes that are up,
 
 Above 500 writes per second, a new process starts with a share of zero, which rises by a quarter every 3 s unless the node is overloaded. Routed reads follow from 75%. Its gain was not measured alone.
 
+### Copies and replay
+
+The samples of [the next full-size run](time-table.md#faults) showed where an emptied node's 85 s went. It had six idle cores and received only 30 to 80 MB/s on six streams. Each stream waited in turn for a read, a round trip on
+links with 20 ms of queueing, and a write. Four shards took 45 s, and all indexes came from one sibling. After the copies, the views loaded 2.7 GB of blocks at 100 MB/s, with one thread for each index.
+
+| Change | Why |
+| --- | --- |
+| A sender reads the next chunk while the previous one travels | The read leaves the cycle, and a stream still has only one chunk in the network |
+| Checkpoints are read at background priority, as snapshots are | They ran on threads that preempt the event loops |
+| The indexes of a node copy from different siblings | One sibling's link carried all of them |
+| A replica that catches up decompresses its missing blocks on all cores | At full size, a minute of writes touches nearly every block |
+| It preloads nothing during a backlog | Each slice arrived during a batch, and was discarded and read again |
+
+We did not build a window of several chunks. On those machines the sender's link was nearly full, so a faster copy would queue in front of its clients' packets.
+
+Our first comparison measured nothing. Its cluster was so young that the emptied node replayed the whole log, and copied neither a snapshot nor a checkpoint. On a machine without idle cores, the replay took 5 to 11 s with either way of loading.
+
 ### Not done
 
-- **A view replays at least the last minute of its log on one thread.** We expected loading its blocks to dominate. In a profile of one node with 5 million orders, after 75 s of 11,600 writes per second, that was 15% of
-  the replay's 12 s of CPU time, and applying the changes 80%. So the time follows the write rate, and we infer that it was most of the 38 s. Replaying key ranges on several threads is the next step.
+- **A view still applies at least the last minute of its log on one thread.** With 5 million orders, after 75 s of 11,600 writes per second, applying the changes was 80% of the replay's 12 s of CPU time, and loading blocks 15%.
+  Replaying key ranges on several threads is the next step.
+- A restarted projector node at full size spent its minute on its projectors: all eight cores were busy, with 20,000 misses of their state per second.
+- An interrupted copy starts again from its beginning.
 - The request path is still cold at the first request. Running a throwaway cluster in the process during the catch-up would compile it, for about 10 s of CPU time and a second memory plan.
 - Replaying the log reads every retained segment: 0.2 s for 220 MB, but retention can reach gigabytes.
