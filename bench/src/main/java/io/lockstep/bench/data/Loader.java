@@ -18,26 +18,16 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.PrimitiveIterator;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyIn;
-import org.postgresql.copy.CopyManager;
 
 /** Creates and fills the Nestmarket schema on Lockstep or on PostgreSQL. */
 public final class Loader {
-    private static final int COPY_CHUNK_CHARACTERS = 64 << 10;
-
-    /** A node sorts a much larger COPY on its disk. */
-    private static final int COPY_STATEMENT_CHARACTERS = 2 << 20;
-
     /** The part of the rows that one of several processes loads. Process 0 also creates the schema and the views. */
     public record Share(int processIndex, int processCount) {
         public static final Share ALL = new Share(0, 1);
@@ -140,7 +130,7 @@ public final class Loader {
         long rowCount = 0;
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             for (Future<Long> copy : IntStream.range(0, connectionCount)
-                    .mapToObj(index -> executor.submit(() -> copyPartition(table, share, index)))
+                    .mapToObj(index -> executor.submit(() -> new CopyStream(url, share.processIndex() * connectionCount + index, table, 1L + share.processIndex() + (long) index * share.processCount(), (long) connectionCount * share.processCount()).copyRows()))
                     .toList()) {
                 rowCount += copy.get();
             }
@@ -153,39 +143,6 @@ public final class Loader {
                 seconds,
                 rowCount,
                 rowCount / seconds);
-    }
-
-    private long copyPartition(TableSource table, Share share, int connectionIndex) throws SQLException {
-        try (Connection connection = url.connect(share.processIndex() * connectionCount + connectionIndex);
-                Statement statement = connection.createStatement()) {
-            statement.execute("SET lockstep.atomicity = 'per_key'");
-            CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
-            PrimitiveIterator.OfLong ranks = LongStream.iterate(
-                            1L + share.processIndex() + (long) connectionIndex * share.processCount(),
-                            rank -> rank <= table.groupCount(),
-                            rank -> rank + (long) connectionCount * share.processCount())
-                    .iterator();
-            long rowCount = 0;
-            while (ranks.hasNext()) {
-                rowCount += copyNextGroups(copies, table, ranks);
-            }
-            return rowCount;
-        }
-    }
-
-    private static long copyNextGroups(CopyManager copies, TableSource table, PrimitiveIterator.OfLong ranks)
-            throws SQLException {
-        CopyIn copy = copies.copyIn("COPY " + table.name() + " FROM STDIN WITH (FORMAT csv)");
-        StringBuilder csv = new StringBuilder();
-        for (int sentCount = 0; sentCount < COPY_STATEMENT_CHARACTERS && ranks.hasNext(); sentCount += csv.length()) {
-            csv.setLength(0);
-            while (csv.length() < COPY_CHUNK_CHARACTERS && ranks.hasNext()) {
-                table.groupWriter().accept(csv, ranks.nextLong());
-            }
-            byte[] bytes = csv.toString().getBytes(UTF_8);
-            copy.writeToCopy(bytes, 0, bytes.length);
-        }
-        return copy.endCopy();
     }
 
     private static void executeAll(Connection connection, String stepName, List<String> statements)

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
 
@@ -21,7 +22,7 @@ final class RowGenerator {
     private static final long ORDER_ID_RANGE_COUNT = 1 << 22;
 
     /** A table whose rows come in {@code groupCount} groups, each with one shard key value. */
-    record TableSource(String name, long groupCount, ObjLongConsumer<StringBuilder> groupWriter) {}
+    record TableSource(String name, long groupCount, String keyColumn, LongUnaryOperator keyOfRank, ObjLongConsumer<StringBuilder> groupWriter) {}
 
     private record Order(long productId, int quantity, long paidCents, int variant) {}
 
@@ -42,11 +43,11 @@ final class RowGenerator {
     /** Returns the tables, parents first. */
     List<TableSource> listTables() {
         return List.of(
-                new TableSource("sellers", scale.sellerCount(), (csv, id) -> appendRow(csv, id, "Workshop " + id)),
-                new TableSource("products", scale.productCount(), this::appendProduct),
-                new TableSource("customers", scale.customerCount(), this::appendCustomer),
-                new TableSource("orders", scale.customerCount(), this::appendOrders),
-                new TableSource("reviews", scale.customerCount(), this::appendReviews));
+                new TableSource("sellers", scale.sellerCount(), "seller_id", id -> id, (csv, id) -> appendRow(csv, id, "Workshop " + id)),
+                new TableSource("products", scale.productCount(), "product_id", id -> id, this::appendProduct),
+                new TableSource("customers", scale.customerCount(), "customer_id", customers::getKey, this::appendCustomer),
+                new TableSource("orders", scale.customerCount(), "customer_id", customers::getKey, this::appendOrders),
+                new TableSource("reviews", scale.customerCount(), "customer_id", customers::getKey, this::appendReviews));
     }
 
     private void appendProduct(StringBuilder csv, long id) {
