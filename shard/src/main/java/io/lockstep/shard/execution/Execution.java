@@ -189,7 +189,7 @@ public final class Execution implements RowTask {
         }
     }
 
-    @Override
+    /** Ends a run whose expressions were cancelled. */
     public void abort(SqlError cause) {
         failAt(results.size(), cause);
         isFinished = true;

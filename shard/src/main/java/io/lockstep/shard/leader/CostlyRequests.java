@@ -7,7 +7,7 @@ import io.lockstep.protocol.shard.TransactionLimits;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.work.Computation;
 import io.lockstep.shard.execution.RowReader;
-import io.lockstep.shard.execution.RowTask;
+import io.lockstep.shard.execution.Execution;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -32,7 +32,7 @@ final class CostlyRequests {
     }
 
     /** Runs or aborts {@code task}, and then {@code onFinished}. */
-    void run(ActiveRequest request, RowTask task, RowReader rows, Runnable onFinished) {
+    void run(ActiveRequest request, Execution task, RowReader rows, Runnable onFinished) {
         long deadlineNanos = services.loop.nowNanos() + SECONDS.toNanos(TIMEOUT_SECONDS);
         Cancellable timer = services.loop.schedule(SECONDS.toNanos(TIMEOUT_SECONDS), () -> cancel(request));
         Runnable completion = () -> {

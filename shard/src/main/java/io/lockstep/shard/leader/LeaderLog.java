@@ -9,6 +9,7 @@ import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.runtime.work.WorkInterruption;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.shard.execution.RecentMoves;
+import io.lockstep.shard.execution.Execution;
 import io.lockstep.shard.execution.RowTask;
 import io.lockstep.shard.execution.WriteSet;
 import io.lockstep.shard.state.AppliedState;
@@ -199,8 +200,23 @@ final class LeaderLog {
         });
     }
 
+    /** Like {@link #readOffLoop}, for a task without expressions. It has no result for a cancellation, so it always runs to its end. */
+    void readKeysOffLoop(RowTask task, Runnable onFinished) {
+        RowSnapshot frozen = rows.freeze();
+        services.offLoopCounter.increment();
+        services.offLoopRequestCount++;
+        services.store.statementReads().submit(() -> {
+            try (frozen) {
+                return task.run(frozen);
+            }
+        }, _ -> {
+            services.offLoopRequestCount--;
+            onFinished.run();
+        });
+    }
+
     /** Runs {@code task} on another thread, and then {@code onFinished} on the loop, even after {@link #close}. */
-    void readOffLoop(ActiveRequest request, RowTask task, Runnable onFinished) {
+    void readOffLoop(ActiveRequest request, Execution task, Runnable onFinished) {
         RowSnapshot frozen = rows.freeze();
         services.offLoopCounter.increment();
         services.offLoopRequestCount++;

@@ -301,7 +301,7 @@ public final class ShardLeader {
             insertions.awaitLoaded(() -> reportFoundRows(request, find, exists));
             return;
         }
-        log.readOffLoop(request, task, () -> {
+        log.readKeysOffLoop(task, () -> {
             if (!log.isClosed()) {
                 insertions.awaitLoaded(() -> reportFoundRows(request, find, exists));
             }
@@ -311,7 +311,7 @@ public final class ShardLeader {
     private void listKeys(ActiveRequest request, Operation.ListKeys list) {
         log.advanceCatalog(list.catalogVersion());
         KeyListing listing = new KeyListing(list);
-        log.readOffLoop(request, listing, () -> {
+        log.readKeysOffLoop(listing, () -> {
             if (!log.isClosed()) {
                 List<Object[]> rows = List.<Object[]>of(new Object[] {listing.encodeKeys()});
                 confirmAndRespond(request, List.of(StatementResult.ofRows(rows)));
