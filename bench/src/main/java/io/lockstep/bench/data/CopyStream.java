@@ -53,7 +53,8 @@ final class CopyStream {
         while (nextRank <= table.groupCount()) {
             try (Connection connection = url.connect(hostIndex++);
                     Statement statement = connection.createStatement()) {
-                statement.execute("SET lockstep.atomicity = 'per_key'");
+                // The first reference checks of all connections can queue for longer than the default timeout.
+                statement.execute("SET lockstep.atomicity = 'per_key'; SET lockstep.wait_timeout = '1min'");
                 while (nextRank <= table.groupCount()) {
                     copyNextGroups(connection);
                     failureCount = 0;

@@ -130,7 +130,13 @@ public final class Loader {
         long rowCount = 0;
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             for (Future<Long> copy : IntStream.range(0, connectionCount)
-                    .mapToObj(index -> executor.submit(() -> new CopyStream(url, share.processIndex() * connectionCount + index, table, 1L + share.processIndex() + (long) index * share.processCount(), (long) connectionCount * share.processCount()).copyRows()))
+                    .mapToObj(index -> executor.submit(() -> new CopyStream(
+                                    url,
+                                    share.processIndex() * connectionCount + index,
+                                    table,
+                                    1L + share.processIndex() + (long) index * share.processCount(),
+                                    (long) connectionCount * share.processCount())
+                            .copyRows()))
                     .toList()) {
                 rowCount += copy.get();
             }

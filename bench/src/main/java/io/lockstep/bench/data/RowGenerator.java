@@ -22,7 +22,12 @@ final class RowGenerator {
     private static final long ORDER_ID_RANGE_COUNT = 1 << 22;
 
     /** A table whose rows come in {@code groupCount} groups, each with one shard key value. */
-    record TableSource(String name, long groupCount, String keyColumn, LongUnaryOperator keyOfRank, ObjLongConsumer<StringBuilder> groupWriter) {}
+    record TableSource(
+            String name,
+            long groupCount,
+            String keyColumn,
+            LongUnaryOperator keyOfRank,
+            ObjLongConsumer<StringBuilder> groupWriter) {}
 
     private record Order(long productId, int quantity, long paidCents, int variant) {}
 
@@ -43,11 +48,18 @@ final class RowGenerator {
     /** Returns the tables, parents first. */
     List<TableSource> listTables() {
         return List.of(
-                new TableSource("sellers", scale.sellerCount(), "seller_id", id -> id, (csv, id) -> appendRow(csv, id, "Workshop " + id)),
+                new TableSource(
+                        "sellers",
+                        scale.sellerCount(),
+                        "seller_id",
+                        id -> id,
+                        (csv, id) -> appendRow(csv, id, "Workshop " + id)),
                 new TableSource("products", scale.productCount(), "product_id", id -> id, this::appendProduct),
-                new TableSource("customers", scale.customerCount(), "customer_id", customers::getKey, this::appendCustomer),
+                new TableSource(
+                        "customers", scale.customerCount(), "customer_id", customers::getKey, this::appendCustomer),
                 new TableSource("orders", scale.customerCount(), "customer_id", customers::getKey, this::appendOrders),
-                new TableSource("reviews", scale.customerCount(), "customer_id", customers::getKey, this::appendReviews));
+                new TableSource(
+                        "reviews", scale.customerCount(), "customer_id", customers::getKey, this::appendReviews));
     }
 
     private void appendProduct(StringBuilder csv, long id) {

@@ -8,8 +8,8 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.runtime.work.WorkInterruption;
 import io.lockstep.runtime.work.WorkMeter;
-import io.lockstep.shard.execution.RecentMoves;
 import io.lockstep.shard.execution.Execution;
+import io.lockstep.shard.execution.RecentMoves;
 import io.lockstep.shard.execution.RowTask;
 import io.lockstep.shard.execution.WriteSet;
 import io.lockstep.shard.state.AppliedState;
@@ -205,14 +205,18 @@ final class LeaderLog {
         RowSnapshot frozen = rows.freeze();
         services.offLoopCounter.increment();
         services.offLoopRequestCount++;
-        services.store.statementReads().submit(() -> {
-            try (frozen) {
-                return task.run(frozen);
-            }
-        }, _ -> {
-            services.offLoopRequestCount--;
-            onFinished.run();
-        });
+        services.store
+                .statementReads()
+                .submit(
+                        () -> {
+                            try (frozen) {
+                                return task.run(frozen);
+                            }
+                        },
+                        _ -> {
+                            services.offLoopRequestCount--;
+                            onFinished.run();
+                        });
     }
 
     /** Runs {@code task} on another thread, and then {@code onFinished} on the loop, even after {@link #close}. */
