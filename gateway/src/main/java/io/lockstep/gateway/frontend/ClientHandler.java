@@ -49,6 +49,9 @@ final class ClientHandler implements FrontendHandler {
             new SqlError(SqlState.ADMIN_SHUTDOWN, "terminating connection because the node is shutting down");
     private static final SqlError TERMINATED =
             new SqlError(SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+    private static final SqlError TERMINATED_IN_DOUBT = new SqlError(
+            SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+            "terminating connection due to administrator command; the transaction may have committed");
     private static final SqlError IDLE_TOO_LONG = new SqlError(
             SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "terminating connection due to idle-in-transaction timeout");
 
@@ -90,7 +93,7 @@ final class ClientHandler implements FrontendHandler {
     void terminate() {
         session.lane().loop().execute(() -> {
             if (!isDisconnected) {
-                connection.terminate(TERMINATED);
+                connection.terminate(executor.mayCommitUnacknowledged() ? TERMINATED_IN_DOUBT : TERMINATED);
             }
         });
     }

@@ -53,6 +53,9 @@ public final class StatementExecutor {
     private final StatementBinder binder;
     private @Nullable Command previousCommand;
 
+    /** Whether the current request has started a command that can change stored data or commit. */
+    private boolean hasStartedChange;
+
     public StatementExecutor(Session session, StatementRegistry registry) {
         this.session = session;
         this.transaction = session.transaction();
@@ -190,10 +193,17 @@ public final class StatementExecutor {
 
     /** Records that the request is answered, and returns the transaction status for ReadyForQuery. */
     public char finishRequest() {
+        hasStartedChange = false;
         registry.clearReusablePortal();
         lazyTransaction.finishRequest(
                 lazyTransaction.isStarted() && session.coordinator().isInBlock());
         return !lazyTransaction.isStarted() ? 'I' : session.coordinator().isFailed() ? 'E' : 'T';
+    }
+
+    /** Returns whether the current request may have committed, or may still do so if its session ends now. */
+    public boolean mayCommitUnacknowledged() {
+        return hasStartedChange
+                && (!session.coordinator().isInBlock() || session.coordinator().isCommitting());
     }
 
     /** Runs {@code action} if a write before the current message turns out to have failed. */
@@ -209,6 +219,7 @@ public final class StatementExecutor {
         if (statement.requiredPrivilege() == Privilege.ADMIN) {
             session.transaction().isolation().releaseImplicitCut();
         }
+        hasStartedChange |= canChangeData(statement.command());
         return switch (statement.command()) {
             case Command.Query _ -> executeQuery(statement, portal, rowLimit);
             case Command.Write _ -> executeWrite(statement, portal, rowLimit);
@@ -264,6 +275,19 @@ public final class StatementExecutor {
             case Command.DefineUser user ->
                 completeWithTag(tag, AdminCommands.defineUser(session, statement.catalog(), user));
             case Command.AlterSystem setting -> completeWithTag(tag, AdminCommands.alterSystem(session, setting));
+        };
+    }
+
+    private static boolean canChangeData(Command command) {
+        return switch (command) {
+            case SessionCommand _ -> command instanceof SessionCommand.Commit;
+            case Command.Query _,
+                    Command.CopyTo _,
+                    Command.DeclareCursor _,
+                    Command.Export _,
+                    Command.Subscribe _,
+                    Command.Execute _ -> false;
+            default -> true;
         };
     }
 

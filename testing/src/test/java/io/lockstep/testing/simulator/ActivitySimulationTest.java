@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.activity.ActivityMessage;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,30 @@ final class ActivitySimulationTest extends ScriptedSimulationBase {
         assertThat(waiter.awaitResult()).doesNotContain("ERROR");
         assertThat(operator.execute("SELECT state, xact_start IS NULL FROM pg_stat_activity WHERE node_id > 0"))
                 .isEqualTo("idle,t");
+    }
+
+    /** Output behind a queued write is held back, so the first client only sees its connection close. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT 1                                            | UPDATE accounts SET balance = 5 WHERE id = 1 | 08006 | 5
+            BEGIN; UPDATE accounts SET balance = 5 WHERE id = 1 | COMMIT                                       | 08007 | 5
+            BEGIN                                               | DELETE FROM accounts; SELECT pg_sleep(60)    | 57P01 | 100
+            UPDATE accounts SET balance = 6 WHERE id = 1        | SELECT pg_sleep(60)                          | 57P01 | 6
+            """)
+    void terminationGivesADefiniteErrorOnlyIfNothingCanCommit(
+            String earlierSql, String runningSql, String expectedState, int expectedBalance) {
+        ScriptedSession localOperator = openSession(2);
+        waiter.execute(earlierSql);
+        delayMessages((senderId, destinationId) -> senderId != 2 && destinationId == 2, Duration.ofMillis(200));
+        waiter.sendQuery(runningSql);
+        simulation.runFor(Duration.ofMillis(50));
+
+        localOperator.execute("SELECT pg_terminate_backend(" + waiterId + ")");
+        runForSeconds(2);
+
+        assertThat(operator.queryInt("SELECT balance FROM accounts WHERE id = 1"))
+                .isEqualTo(expectedBalance);
+        assertThat(waiter.awaitResult()).isEqualTo("ERROR " + expectedState);
     }
 
     @Test
