@@ -51,7 +51,10 @@ The lane stops at the first shard with more than a small page, and skips a shard
 
 The round in which all shards confirm their positions was then 45% of the profile. Under `latest`, the controller's confirmed cut already covers every acknowledged write, which is what the manual promises. We first meant to
 drop the round there. But the catalog shows a transaction's DDL before its rows are acknowledged, a row lock passes on before the acknowledgement too, and a commit whose acknowledgement was lost could stay hidden for as long
-as its shard made no report. So a client's query skips the round only if its transaction has no write or row lock, and its node has made one for the same catalog version within 100 ms.
+as its shard made no report. So in 5566f4e4 a client's query skipped the round if its transaction had no write or row lock, and its node had made one for the same catalog version within 100 ms.
+
+**That was wrong, and is removed.** A keyed read returns a commit before its acknowledgement, so a later scan on another connection could miss a row that the application had already seen. `TransferSimulationTest` found that in 3 of 4,000 fresh
+seeds, and in none of those that CI runs.
 
 Each shard also looked up the marker of a dropped table, which is a second read of RocksDB. It now does so only if the store's range was empty. On three busy cores, the builds alternated on one data directory with 600,000 orders:
 

@@ -31,9 +31,6 @@ public final class ConfirmedCuts {
     /** {@code cutNumber} covers every write that is acknowledged until {@code expiryNanos}. */
     private record Confirmation(long cutNumber, long expiryNanos) {}
 
-    /** {@code cutNumber} covers every write that had committed at {@code startNanos}, when this node had {@code catalogVersion}. */
-    public record ShardRound(long cutNumber, long catalogVersion, long startNanos) {}
-
     private final ClusterView cluster;
     private final RpcEndpoint rpc;
     private final EventLoop loop;
@@ -43,8 +40,6 @@ public final class ConfirmedCuts {
 
     /** In the order of their expiry. */
     private volatile Confirmation[] confirmations = {new Confirmation(Token.NO_CUT, Long.MIN_VALUE)};
-
-    private volatile ShardRound lastShardRound = new ShardRound(Token.NO_CUT, -1, 0);
 
     // Confined to the loop.
     private boolean isTimerScheduled;
@@ -56,15 +51,6 @@ public final class ConfirmedCuts {
         this.cluster = cluster;
         this.rpc = RpcEndpoint.bindClient(runtime.network(), Service.GATEWAY.lane());
         this.loop = rpc.endpoint().loop();
-    }
-
-    /** Any round is as safe as a later one, so concurrent calls need no order. */
-    public void recordShardRound(ShardRound round) {
-        lastShardRound = round;
-    }
-
-    public ShardRound getLastShardRound() {
-        return lastShardRound;
     }
 
     public void recordRead() {

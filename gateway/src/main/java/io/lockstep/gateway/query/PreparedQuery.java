@@ -46,7 +46,6 @@ public final class PreparedQuery {
 
     private final Catalog catalog;
     private final Plan plan;
-    private final boolean isClientQuery;
     private final boolean scansAllShards;
     private final List<Plan.Scan> storedScans;
     private final List<Table> scannedTables;
@@ -69,17 +68,11 @@ public final class PreparedQuery {
     private final Evaluator @Nullable [] singleRowOutputs;
 
     public PreparedQuery(Catalog catalog, Plan boundPlan) {
-        this(catalog, boundPlan, /* isClientQuery= */ false, /* isCursor= */ false);
-    }
-
-    /** Prepares a query whose rows go to the client. */
-    public static PreparedQuery createForClient(Catalog catalog, Plan boundPlan, boolean isCursor) {
-        return new PreparedQuery(catalog, boundPlan, /* isClientQuery= */ true, isCursor);
+        this(catalog, boundPlan, /* isCursor= */ false);
     }
 
     /** A read of one view chooses its cut with its first page, but a cursor must do so when it is opened. */
-    private PreparedQuery(Catalog catalog, Plan boundPlan, boolean isClientQuery, boolean isCursor) {
-        this.isClientQuery = isClientQuery;
+    public PreparedQuery(Catalog catalog, Plan boundPlan, boolean isCursor) {
         this.catalog = catalog;
         this.plan = ExtremeRewriter.rewrite(boundPlan);
         storedScans = Plans.getScans(plan).stream()
@@ -235,9 +228,7 @@ public final class PreparedQuery {
 
     private CutCoverage chooseCoverage(Session session) {
         if (scansAllShards) {
-            return isClientQuery && session.freshness().canScanAtConfirmedCut(catalog.version())
-                    ? CutCoverage.ACKNOWLEDGED_WRITES
-                    : CutCoverage.ALL_SHARDS;
+            return CutCoverage.ALL_SHARDS;
         }
         // The later statements of a transaction that holds this cut may read views.
         return scannedTables.size() == storedScans.size()

@@ -6,8 +6,6 @@ public enum CutCoverage {
     TOKEN,
     /** Every acknowledged write, if the session reads under {@code latest}. */
     READ_CONSISTENCY,
-    /** Every acknowledged write, and recent others. See {@link SessionFreshness#canScanAtConfirmedCut}. */
-    ACKNOWLEDGED_WRITES,
     /** Every committed write, also those that are not acknowledged yet. It asks every shard. */
     ALL_SHARDS
 }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.ConfirmedCuts;
-import io.lockstep.gateway.lane.ConfirmedCuts.ShardRound;
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.token.Token;
 import io.lockstep.pgwire.ArrivalTimes.Arrival;
@@ -18,9 +17,6 @@ import io.lockstep.sql.SqlState;
 public final class SessionFreshness {
     private static final long CONNECTION_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
-    /** Bounds how long a scan can miss a commit whose acknowledgement was lost, or overlook that a shard has no leader. */
-    private static final long MAX_SHARD_ROUND_AGE_NANOS = MILLISECONDS.toNanos(100);
-
     private final Session session;
     private final Lane lane;
     private final ConfirmedCuts confirmedCuts;
@@ -31,7 +27,6 @@ public final class SessionFreshness {
     private boolean hasStatementStart;
     private long statementStartNanos;
     private boolean hasWrites;
-    private long shardRoundCut;
 
     SessionFreshness(Session session, Lane lane) {
         this.session = session;
@@ -63,26 +58,6 @@ public final class SessionFreshness {
             statementStartNanos = startNanos;
         }
         return addConfirmedCut(statementStartNanos, /* waitedNanos= */ 0);
-    }
-
-    /**
-     * Returns whether a client's scan of all shards need not ask them for their positions. It must if its transaction may depend on
-     * an unacknowledged commit through a lock, or its plan through the catalog, which shows DDL before its rows are acknowledged.
-     */
-    public boolean canScanAtConfirmedCut(long catalogVersion) {
-        ShardRound round = confirmedCuts.getLastShardRound();
-        shardRoundCut = round.cutNumber();
-        return round.catalogVersion() == catalogVersion
-                && lane.loop().nowNanos() - round.startNanos() < MAX_SHARD_ROUND_AGE_NANOS
-                && readsLatest()
-                && !hasWrites
-                && !session.coordinator().rows().isActive();
-    }
-
-    /** Follows a successful {@link #canScanAtConfirmedCut}. */
-    LoopFuture<Void> refreshTokenForScan() {
-        session.token().importCut(shardRoundCut);
-        return refreshToken();
     }
 
     /**

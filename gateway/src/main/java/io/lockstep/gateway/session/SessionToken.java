@@ -3,7 +3,6 @@ package io.lockstep.gateway.session;
 import static io.lockstep.gateway.transaction.TransactionContext.NO_SHARD;
 
 import io.lockstep.gateway.async.Futures;
-import io.lockstep.gateway.lane.ConfirmedCuts.ShardRound;
 import io.lockstep.gateway.lane.CutWaiters;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.lane.Lane;
@@ -136,7 +135,6 @@ public final class SessionToken implements SchemaContext.TokenState {
         LoopFuture<Void> refresh = switch (required) {
             case TOKEN -> LoopFuture.DONE;
             case READ_CONSISTENCY -> session.freshness().refreshToken();
-            case ACKNOWLEDGED_WRITES -> session.freshness().refreshTokenForScan();
             case ALL_SHARDS -> addCutOfAllShards();
         };
         return refresh.thenCompose(_ -> awaitPositions(NO_SHARD));
@@ -150,14 +148,9 @@ public final class SessionToken implements SchemaContext.TokenState {
         }
         Freshness statementFreshness = getFreshness();
         long timeoutNanos = session.settings().waitTimeoutNanos();
-        long startNanos = lane.loop().nowNanos();
-        long catalogVersion = cluster.metadata().catalog().version();
         return session.cancellation()
                 .startOperation(() -> lane.controller().fetchFreshCut(timeoutNanos))
                 .thenAccept(freshCut -> {
-                    lane.resources()
-                            .confirmedCuts()
-                            .recordShardRound(new ShardRound(freshCut, catalogVersion, startNanos));
                     importCut(freshCut);
                     statementFreshness.coversAllShards = true;
                 });

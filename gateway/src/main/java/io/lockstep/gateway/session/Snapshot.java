@@ -33,14 +33,13 @@ public final class Snapshot {
         }));
     }
 
-    /** Pins a cut that covers the session's token: the latest for a scan of all shards, and otherwise perhaps a stable one. */
+    /** Pins a cut that covers the session's token: the latest if it asks all shards, and otherwise perhaps a stable one. */
     static LoopFuture<Snapshot> acquire(Session session, CutCoverage required) {
         return session.token()
                 .awaitReadCut(required)
                 .thenCompose(_ -> session.token().awaitNode())
-                .thenCompose(_ -> required == CutCoverage.ALL_SHARDS || required == CutCoverage.ACKNOWLEDGED_WRITES
-                        ? pinLatestCut(session)
-                        : pinPreferredCut(session));
+                .thenCompose(
+                        _ -> required == CutCoverage.ALL_SHARDS ? pinLatestCut(session) : pinPreferredCut(session));
     }
 
     public Cut cut() {

@@ -79,8 +79,7 @@ final class CompiledStatement {
         Command.Query queryCommand = findQuery(bound.command());
         this.query = queryCommand == null
                 ? null
-                : PreparedQuery.createForClient(
-                        catalog, queryCommand.plan(), bound.command() instanceof Command.DeclareCursor);
+                : new PreparedQuery(catalog, queryCommand.plan(), bound.command() instanceof Command.DeclareCursor);
         // A page read chooses its index on the loop, which takes too long for a statement of this size.
         boolean isLarge = WorkMeter.getCurrent().isInComputation()
                 && WorkMeter.getCurrent().getTotalUnits() > WorkMeter.BLOCKING_BUDGET_UNITS;

@@ -9,12 +9,9 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** P8: under {@code read_consistency = 'latest'}, a read on any connection reflects every acknowledged write. */
@@ -124,44 +121,20 @@ class FreshReadSimulationTest extends ScriptedSimulationBase {
         assertThat(openSession(1).query(READ)).isEqualTo("1");
     }
 
-    @Test
-    void frequentScansAskTheShardsOnlyTenTimesASecond() {
-        ScriptedSession reader = startCounters(ReadFreshness.INITIAL_LATEST);
-        ScriptedSession writer = openSession(0);
-        Set<Object> shardRounds = new HashSet<>();
-        simulation.network().setInterceptor((_, _, message) -> {
-            if (message instanceof RpcEndpoint.Request(long _, ControllerMessage.FetchFreshCut request)) {
-                shardRounds.add(request);
-            }
-            return message;
-        });
-        long startNanos = simulation.nowNanos();
-
-        for (int version = 1; version <= 200; version++) {
-            writer.execute(WRITE);
-            assertThat(reader.query(SCAN)).isEqualTo(Integer.toString(version));
-        }
-
-        long periodCount = Duration.ofNanos(simulation.nowNanos() - startNanos).toMillis() / 100;
-        assertThat(periodCount).isLessThan(50);
-        assertThat(shardRounds).hasSizeBetween(1, (int) periodCount + 1);
-    }
-
     @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            value = {
-                "0 | BEGIN; INSERT INTO counters VALUES (2, 0)",
-                "0 | SET lockstep.read_consistency = 'session'",
-                "100 | SELECT 1"
+    @ValueSource(
+            strings = {
+                "SELECT 1",
+                "BEGIN; INSERT INTO counters VALUES (2, 0)",
+                "SET lockstep.read_consistency = 'session'"
             })
-    void scanSeesAnUnacknowledgedCommitAfterAWriteOrADelay(int delayMillis, String preparation) {
+    void scanSeesAnUnacknowledgedCommit(String preparation) {
         ScriptedSession reader = startCounters(ReadFreshness.INITIAL_LATEST);
         ScriptedSession writer = openSession(0);
         reader.execute(SCAN);
         dropMessages(FeedMessage.GroupReport.class);
         writer.sendQuery(WRITE);
-        simulation.runFor(Duration.ofMillis(20 + delayMillis));
+        simulation.runFor(Duration.ofMillis(20));
 
         assertThat(reader.execute(preparation, SCAN)).isEqualTo("1");
     }
