@@ -34,9 +34,16 @@ class LargeCatalogIT {
                             .mapToObj(index -> "v" + index)
                             .toArray(String[]::new));
 
-            assertThat(cluster.countSlowTasksOutsideRestarts())
-                    .as("tasks that held an event loop outside the restarts")
+            assertThat(cluster.countLogLinesOutsideRestarts("A task delays its event loop"))
+                    .as("tasks of over 1 s of CPU time")
                     .isZero();
+            // An election also reveals waits and collector pauses, but a machine that is busy with other tests causes
+            // one too.
+            if (SmallCluster.IS_FULL_SIZE) {
+                assertThat(cluster.countLogLinesOutsideRestarts("Leading the controller"))
+                        .as("controller elections")
+                        .isZero();
+            }
         }
     }
 

@@ -2,6 +2,10 @@ package io.lockstep.testing.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.lockstep.testing.process.Commands;
@@ -30,8 +34,10 @@ final class SmallCluster implements AutoCloseable {
 
     private final TestCluster nodes;
     private final PageProbe probe;
-    private long slowTaskCountAtStop;
-    private long restartSlowTaskCount;
+    /** The log lines from before the last stop of the observation, and those from the restarts. */
+    private Multiset<String> linesAtStop = ImmutableMultiset.of();
+
+    private final Multiset<String> restartLines = HashMultiset.create();
 
     private SmallCluster(TestCluster nodes) throws IOException, SQLException {
         this.nodes = nodes;
@@ -122,9 +128,10 @@ final class SmallCluster implements AutoCloseable {
         System.out.println("Unrelated page during " + name + ": " + probe.takeSummary());
     }
 
-    /** Counts the tasks that have held an event loop for 1 s of CPU time. Unlike an election, a busy test machine causes none. */
-    long countSlowTasksOutsideRestarts() throws IOException {
-        return countSlowTasks() - restartSlowTaskCount;
+    long countLogLinesOutsideRestarts(String text) throws IOException {
+        return Multisets.difference(readLogLines(), restartLines).stream()
+                .filter(line -> line.contains(text))
+                .count();
     }
 
     @Override
@@ -135,23 +142,21 @@ final class SmallCluster implements AutoCloseable {
     }
 
     private void startObservation() throws IOException, SQLException {
-        restartSlowTaskCount += countSlowTasks() - slowTaskCountAtStop;
+        restartLines.addAll(Multisets.difference(readLogLines(), linesAtStop));
         probe.start();
     }
 
     private void stopObservation() throws IOException {
         probe.stop();
-        slowTaskCountAtStop = countSlowTasks();
+        linesAtStop = readLogLines();
     }
 
-    private long countSlowTasks() throws IOException {
-        long count = 0;
+    private Multiset<String> readLogLines() throws IOException {
+        Multiset<String> lines = HashMultiset.create();
         for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
-            count += Files.readAllLines(nodes.directory().resolve("node-" + nodeId + ".log")).stream()
-                    .filter(line -> line.contains("A task delays its event loop"))
-                    .count();
+            lines.addAll(Files.readAllLines(nodes.directory().resolve("node-" + nodeId + ".log")));
         }
-        return count;
+        return lines;
     }
 
     void verifyViews() {
