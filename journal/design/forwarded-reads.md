@@ -99,3 +99,14 @@ A profile after this change shows no part of the added CPU time above 4%, apart 
 
 One message for a whole batch, with packed requests and no call object per read, could save about 3 of the 11 us. The aim of 5 us also needs batches of
 about 30 reads.
+
+A later profile, of three one-core nodes with 192 unpipelined connections and 85,000 reads/s, again found nothing to remove. Forwarding took these shares of the 35 us per read:
+
+| Peer frames in the kernel | The codec | Starting the read | Completing it |
+| --- | --- | --- | --- |
+| About 11% | 7% | 4% | 5% |
+
+Flat messages, one look-up of the shared results instead of two, and fewer readings of the clock would together save about 3%, by our estimate. We built none of them.
+
+The 5 s queues through gateways on 24 machines were probably the generators' own. Their probes took 7 ms and their writes 39, and 720 connections at 25 ms per read give exactly the 28,000 reads/s that each was served. We infer
+that latency from the rate, and have not repeated the step with more connections.
