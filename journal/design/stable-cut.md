@@ -104,6 +104,9 @@ On 24 machines one index lagged by 6 to 10 s, and 97% of all page reads timed ou
 | The controller's backlog decides | It omits fan-outs, and stalls of over 30 s |
 | **The replicas decline, and the gateway refuses if the wait would block others** | That is on a connection that has pipelined, or when one page read of the node already waits. A loop repeats a refusal for 250 ms without a message |
 
+A third cause appeared later, when other changes shifted the test's timing. A node kept old cuts only once a read had asked for one, so a new session waited again for each node that it read from, and needed
+7 to 9 s to settle at a lag of 3 s. Nodes now keep them whenever a replica lags. The price is up to 6 s of old versions instead of one, also without such sessions; we did not measure that memory.
+
 Sessions follow a lagging index for 6 s and refusals start at 5, so there is no lag at which they neither follow nor fail. Beyond that the other views are current again.
 A session that needs a newer cut for its own writes, or under `latest`, still waits while the lag is under 5 s.
 

@@ -37,7 +37,6 @@ final class PublishedReplicas implements ReadableReplicas {
     private volatile long commonCut;
     private volatile long stableCut;
     private volatile List<LaggingReplica> laggingReplicas = List.of();
-    private volatile long heldBackCut = Long.MAX_VALUE;
 
     PublishedReplicas(MemoryPool offeredMemory, BiConsumer<IndexTables, Exception> onCorruption) {
         this.offeredMemory = offeredMemory;
@@ -59,19 +58,12 @@ final class PublishedReplicas implements ReadableReplicas {
         return laggingReplicas;
     }
 
-    /** A lost update only lets the cut expire, after which reads use a newer one. */
-    @Override
-    public void recordHeldBackCut(long cut) {
-        if (cut < heldBackCut) {
-            heldBackCut = cut;
-        }
-    }
-
-    /** Returns the oldest argument of {@link #recordHeldBackCut} since the last call. */
-    long takeHeldBackCut() {
-        long cut = heldBackCut;
-        heldBackCut = Long.MAX_VALUE;
-        return cut;
+    /** Returns the oldest cut that a read may prefer for a lagging replica, or {@link Long#MAX_VALUE}. */
+    long findHeldBackCut() {
+        return laggingReplicas.stream()
+                .mapToLong(replica -> replica.tables().getPublishedCut())
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     @Override

@@ -170,7 +170,7 @@ final class ViewWriter {
     private void onTick() {
         history.onTick(cluster.latestCut().number(), loop.nowNanos());
         history.setLocalPins(published.listPinnedCuts());
-        history.setHeldBackCut(published.takeHeldBackCut());
+        history.setHeldBackCut(published.findHeldBackCut());
         writers.forEach(ReplicaWriter::onTick);
         checkUnevictableLimit();
         prepareSpareSlab();

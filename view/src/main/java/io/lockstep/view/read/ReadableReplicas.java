@@ -24,9 +24,6 @@ public interface ReadableReplicas {
 
     List<LaggingReplica> listLaggingReplicas();
 
-    /** Records that a read has preferred {@code cut} for a lagging replica, so that the others keep the cuts from it on for longer. */
-    void recordHeldBackCut(long cut);
-
     /** Keeps {@code cut} in the replicas that still have it, until the result is cancelled once. */
     Cancellable pinCut(long cut);
 

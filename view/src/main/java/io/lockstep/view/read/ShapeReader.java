@@ -189,7 +189,6 @@ final class ShapeReader implements LocalViews.LocalRead {
             ReadableReplicas.LaggingReplica replica = laggingReplicas.get(i);
             if (replica.dataflowId() != shape.dataflowId() && preference.includesDataflow(replica.dataflowId())) {
                 cut = Math.min(cut, replica.tables().getPublishedCut());
-                service.replicas.recordHeldBackCut(cut);
             }
         }
         return cut;

@@ -66,12 +66,10 @@ public final class CutHistory {
 
     /**
      * Keeps the cuts from {@code cut} on, for about {@link #MAX_HOLD_BACK_MICROS} at most, for sessions that also read a lagging replica.
-     * {@link Long#MAX_VALUE} lets the previous value stand until it has that age, because those sessions may be waiting.
+     * That must not depend on their reads here, because they may be waiting for it on another node.
      */
     public void setHeldBackCut(long cut) {
-        if (cut != Long.MAX_VALUE || heldBackCut < recentCuts[HOLD_BACK_TICKS]) {
-            heldBackCut = Math.max(cut, recentCuts[HOLD_BACK_TICKS]);
-        }
+        heldBackCut = Math.max(cut, recentCuts[HOLD_BACK_TICKS]);
     }
 
     public void onPinCuts(Address sender, ViewMessage.PinCuts pins, long nowNanos) {
