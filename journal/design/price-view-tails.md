@@ -53,6 +53,23 @@ the run before it had ended with a bulk repricing, which the projectors then com
 
 With the same three nodes and `join_strategy = 'flat'`, a repricing of 3 million orders in three views took 8.7 to 16.7 s in nine trials. The layouts took 45 to 61 ms in three, with the start of `psql`.
 
+## The layouts against flat joins
+
+Two nodes of 6g with 20,000 customers and 4 million orders, one of them with `JOIN_STRATEGY=flat`, alternated three times after one round of warm-up, on four cores of a busy machine.
+Reads are `pgbench` with 20 connections for 2 s, and count the node's CPU time, which other processes disturb less than the rate.
+
+| | Flat | Layouts |
+| --- | --- | --- |
+| From a repricing of the best seller until three views show it, ms | 10,291; 7,570; 6,470 | 30; 11; 8 |
+| Its CPU time, ms | 11,910; 9,420; 9,710 | 60; 30; 10 |
+| Order history, which is the same in both, us per read | 18; 13; 14 | 15; 12; 17 |
+| Sorted by price | 18; 11; 10 | 24; 15; 25 |
+| Sorted by price, the best seller | 10; 9; 9 | 20; 15; 25 |
+| `price_drops` | 9; 8; 8 | 45; 37; 51 |
+| `cart_total` | 13; 8; 9 | 12; 11; 16 |
+
+So the layouts save ten core-seconds per repricing, and cost up to twice the CPU time per sorted read, and five times per filtered one, whose customer has about 200 orders of which none passes.
+
 ## Repricing 100,000 products
 
 | | Statement, s | p99 of pages, ms | Of writes | Of token reads | Writes refused |
