@@ -44,11 +44,13 @@ Billing ran first after each restart, on cold code, and its other reads had a p9
 ## The standard size
 
 Three nodes of 10g on six cores, 13 million orders, the mix at 60,000 operations a second, and the pool of 20 connections at ten repricings a second. **The procedure was faulty:** each run began 15 s after a restart, and
-the run before it had ended with a bulk repricing, which the projectors then computed again. Two of three runs failed for that lag. The script now waits for the checkpoints, but we have not repeated the runs.
+the run before it had ended with a bulk repricing, which the projectors then computed again. Two of three runs failed for that lag. The script now waits for the checkpoints, but we repeated the runs only on a busy machine.
 
 | Slowest read after a repricing, ms | Sorted by price | `price_drops` | Sum by seller | `cart_total` | The mix's p99: page; write; token read |
 | --- | --- | --- | --- | --- | --- |
 | The third run | 418 | 254 | 91 | 50 | 11; 29; 22 |
+| One node of 12g on six busy cores, without that fault: the first run | 161 | 73 | 61 | 24 | 36; 49; 56 |
+| Its second run | Refused for a lag of over 5 s | | | | |
 | One run on one node with three busy cores, at 30,000 a second, before the changes above | 29 | 18 | 27 | 22 | 7; 12; 14 |
 
 With the same three nodes and `join_strategy = 'flat'`, a repricing of 3 million orders in three views took 8.7 to 16.7 s in nine trials. The layouts took 45 to 61 ms in three, with the start of `psql`.
@@ -84,7 +86,9 @@ The first two rows alternated. The sorted view followed 2.4 to 3.6 s later in th
 
 - **Backlogged stages share their loop equally.** With timers in each stage, `seller_totals`, which has no join, ran for 58 ms and waited 3,194 ms for its turns among the price views. Its lag then delays token reads and starts the pacing.
   Every second slice should go to the stage that is closest to the latest cut. We did not build that, because we could no longer measure it.
-- **The price views' state exceeds the cache on nodes of 10g.** A lagging sorted view waited for the store over half as long as it ran, and up to 1.4 s for its own checkpoints.
+- **The sorted view's tail comes from new orders, not from repricings.** Without the pool, on the busy node above, its stage ran for about 30% of the time, and fell behind by 0.3 to 1.6 s about once a second.
+  `GroupTagOperator` had 207 of the projector's 551 profile samples, and reads of the store on the event loop had 101: each order is inserted into its group's B-tree, and the trees of 150,000 groups exceed the cache.
+  Only a group's count decides its tag, so the counts should be small records of their own, and the rows should be written without reading a leaf. We had suspected checkpoints and the fan-out budget. A lagging sorted view waited for the store over half as long as it ran, and up to 1.4 s for its own checkpoints.
 - **A flat fan-out costs far more CPU time than its target allows.** For 3 million moved rows, a profile had 3,200 samples in the view's writer, 3,200 in compressing frames and blocks, 1,600 in the join, and 1,100 in reading spilled
   frames back and vacuuming. The writer's third took about 4 s on busy cores. Half a second on six cores is 3 core-seconds for three replicas, so parallel writers alone cannot reach it; the change would have to stay one range operation, as a group entry is.
 - **A filtered key of over 8,192 rows is still visited.** Without a fan-out, a read may have to skip any number of its rows. For a filter that compares one spine column with the lookup, a group could ignore that column,
