@@ -110,3 +110,6 @@ Flat messages, one look-up of the shared results instead of two, and fewer readi
 
 The 5 s queues through gateways on 24 machines were probably the generators' own. Their probes took 7 ms and their writes 39, and 720 connections at 25 ms per read give exactly the 28,000 reads/s that each was served. We infer
 that latency from the rate, and have not repeated the step with more connections.
+
+Stock `pgbench` on three cores, with 1,200 connections and `session`, ran 66,600, 51,400 and 64,500 transactions a second. PostgreSQL 15, in the runs between them and at its best of 6, 12 and 24 connections, ran 16,200, 17,900 and 11,700.
+That is about four times, against a target of eight. In a profile, page reads were 14% of the CPU time and sending to clients 15%; most of the rest was the writes.

@@ -78,11 +78,25 @@ With a bound of 0 a node asks only when a read waits for it, so a lone connectio
 **The write's 135 ms there are mostly not ours to remove.** A write's wait and a later read's wait together cannot be shorter than the commit and the time to visibility, which took 23 and 56 ms under `session`.
 The bound only divides that sum. Releasing a write once every gateway has applied its cut would approach it, but makes each write wait for the slowest of them. We did not build that.
 
+## Pools and capacity again
+
+Three nodes had three cores and 10,000 customers, beside four other measurements on a 32-core AMD EPYC. The modes took turns on one cluster. A pool is `pgbench` through one node for 3 s, and the saturated runs had 768 write connections.
+The host withheld CPU time in the second and third run.
+
+| Thousands per second (write p50 / p99, ms) | `session` | `latest` |
+| --- | --- | --- |
+| A pool of 10 | 17.0 (2.0 / 9); 10.2 (3.6 / 13); 15.6 (1.9 / 9) | 10.9 (6.9 / 30); 10.2 (7.7 / 17); 7.7 (9.3 / 22) |
+| A pool of 50 | 25.2 (3.5 / 15); 14.4 (7.6 / 25); 23.2 (3.9 / 12) | 19.6 (10 / 20); 16.6 (13 / 27); 15.5 (14 / 30) |
+| Saturated reads | 147 (12 / 38); 81 (20 / 72); 82 (19 / 57) | 104 (49 / 93); 121 (42 / 77); 97 (49 / 87) |
+
+Pools keep the write limit of 50 ms. **In the undisturbed run they reach 64% and 78%, and saturation 71%, so the target of 80% is missed**; the other runs range from 49% to 149%, and decide nothing. A closed pool must lose,
+because each write occupies a connection until it is visible. Capacity within the limits was not measured.
+
 ## What it does not promise
 
 Only acknowledged writes are covered. A table read may see a commit that a later view read on another connection misses, while its writer still waits.
-`TransferSimulationTest` had required that of `latest`, and still does on `session` clusters. Constraint checks need
-unacknowledged commits too, so they ask every shard. [A client's scan](small-table-scans.md#one-request-per-lane) mostly does not.
+`TransferSimulationTest` had required that of `latest`, and still does on `session` clusters. Scans of tables still ask every shard: [omitting that](small-table-scans.md#one-request-per-lane)
+made them miss rows that a keyed read had returned.
 
 ## Checks
 

@@ -56,7 +56,18 @@ as its shard made no report. So in 5566f4e4 a client's query skipped the round i
 **That was wrong, and is removed.** A keyed read returns a commit before its acknowledgement, so a later scan on another connection could miss a row that the application had already seen. `TransferSimulationTest` found that in 3 of 4,000 fresh
 seeds, and in none of those that CI runs.
 
-Each shard also looked up the marker of a dropped table, which is a second read of RocksDB. It now does so only if the store's range was empty. On three busy cores, the builds alternated on one data directory with 600,000 orders:
+Three nodes had three cores of a 32-core AMD EPYC, beside four other measurements, and the builds alternated. The host withheld CPU time in the last two runs of the new build, and in the last of the old one.
+
+| CPU of all nodes per query, ms | Before | One request per lane, and the change below | Also without the round (removed) | PostgreSQL |
+| --- | --- | --- | --- | --- |
+| 20 of 10,000 rows by key | 1.9; 3.3; 2.5 | 0.91; 0.97; 1.2 | 0.29; 0.47; 0.44 | 0.08 |
+| `max` of the primary key | 1.7; 1.4; 2.0 | 0.52; 0.80; 0.92 | 0.22; 0.35; 0.28 | 0.06 |
+| Filtered count of 750 rows | 1.5; 2.6; 2.7 | 0.81; 1.1; 1.8 | 0.48; 0.78; 0.57 | 0.13 |
+| Join to five rows on other shards, which uses no common request | 1.4; 1.8; 1.9 | 1.1; 1.8; 1.4 | 0.68; 0.99; 0.74 | 0.09 |
+
+So the scans cost about half, and 6 to 15 times PostgreSQL's time. The round is now their largest part. It sends a Raft heartbeat for each shard, and one confirmation for all shards of a lane would keep it linearizable.
+
+Each shard also looked up the marker of a dropped table, which is a second read of RocksDB. It now does so only if the store's range was empty. On three busy cores, the builds alternated on one data directory with 600,000 orders. Both omitted the round.
 
 | CPU of all nodes per query, us | Always | Only if empty |
 | --- | --- | --- |

@@ -89,6 +89,8 @@ class LaggingIndexSimulationTest extends ScriptedSimulationBase {
         var pipeline = new SqlClient(cluster, 0, "-c lockstep.read_consistency=latest -c lockstep.wait_timeout=20s");
         pipeline.executePipelined(read, responses::add);
         pipeline.executePipelined(read, responses::add);
+        // A connection's first request is not known to be pipelined, and would compete with the lone read.
+        runForSeconds(1);
         List<Map<String, Outcomes>> readers = startOpenLoopReaders(PageTraffic.PIPELINED, "");
         runForSeconds(1);
         assertThat(responses).isEmpty();
