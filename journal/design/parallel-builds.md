@@ -49,6 +49,22 @@ Eight machines of six cores then loaded 250 million orders, which is the 62 mill
 
 Afterwards those machines held 230 bytes per order, with three replicas of the tables and two of the views.
 
+## Two billion orders
+
+On 64 machines of six cores, with 30 million products and 32 partitions, one run built all six views in 675 s. The eight machines had needed 428 s for as many orders per partition. They had an eighth of the products, and so fewer
+lookup rows in each view partition, which may explain the difference. The build used 50 us of CPU time, sent 990 bytes and wrote 550 per order. The fullest machine reached 14 GB.
+
+| Seconds | What ran | Cores of the nodes; idle, of 384 |
+| --- | --- | --- |
+| 0 to 430 | The scans and five views | 130 to 235; 90 to 190 |
+| 430 to 560 | Mainly the lookups of `seller_dashboard`, on one loop per machine | 40 to 115; 200 to 310 |
+| 560 to 650 | The merge of its sorted runs into the views | 120 to 185; 120 to 210 |
+| 650 to 675 | The slowest view replicas | 30; 320 |
+
+The tables wrote another 740 bytes per order, so **the target of 1 kB is missed at this size**. Under traffic, the machines then held 293 bytes per order, with two view replicas and the logs.
+Without its interruption by a defect, the tables would still have taken over 10 minutes, so **the whole load misses 15 minutes** too. Orders arrived at 6 million a second once the [parent keys](parent-keys.md) were loaded, but `reviews` loaded
+the same keys again, and took 234 s.
+
 ## Each change by itself
 
 A temporary switch disabled one change at a time, for `REFRESH MATERIALIZED VIEW seller_dashboard` with 4 million orders and 300,000 products. Four nodes of 1500m shared four cores of a machine that was
@@ -80,7 +96,10 @@ matter only on a network with delay, and were not compared.
 
 ## What remains
 
-- **One dataflow uses one event loop per machine.** On the eight machines, `seller_dashboard` ran alone for the last 200 s, while 28 of 48 cores idled. Its stages could run on several loops, if those shared their scans.
+- **One dataflow uses one event loop per machine.** `seller_dashboard` is the critical path: it started only after one of the first four builds, and one loop ran its scans, then its aggregates and lookups, then its merge.
+  The cheapest step is to admit the largest builds first. After that, the lookups could have stages of their own on another loop, which would read their exchanges during the scan.
+- **Each referencing table loads its own copy of the parent keys**, and until then each batch asks every shard. Those requests overloaded slow leaders until checks timed out with `55P03`. Sharing the keys needs proof that some foreign
+  key fenced the parent's deletions ever since they were read.
 - **Both projector replicas scan the tables**, as does each loop. RocksDB's iterator costs about 0.5 us per row.
 - **A flat join is not sorted**, because only the view's limits stop a runaway join early.
 - **A build resumes only through its sibling.** If both replicas of a partition restart, it repeats its scan. Its catch-up still needs the shards' logs and the controller's cuts since its start, which is at most about 40 minutes at the full load.

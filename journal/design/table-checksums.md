@@ -47,6 +47,7 @@ Three nodes served 37,500 reads/s and 2,800 writes/s with two view partitions, s
 All 3,046 comparisons were equal. During a bulk load into one node, the first two took 1.5% and 2.5%.
 
 On eight machines with 250 million orders and an eighth of the full load, one profile gave the summing in the jobs, the writers and the streams 0.6% together, and the scans of the continuous audit 1.5%.
+With 2 billion orders under the full load, one machine's profile gave the same shares.
 A load that [builds its views last](parallel-builds.md) runs no job for its rows.
 
 The simulations fail on any recorded mismatch, and so test for false alarms through their faults, schema changes, merged cuts and transactions on several shards.
