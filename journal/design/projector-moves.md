@@ -32,3 +32,21 @@ A drain, a dead node, new nodes and a pair of two slow machines still replace a 
 | A node downloads four stages at a time, and prefers live siblings | All stages started at once, each with a page of 1 MiB in transit on the links of the sibling's frames. Not measured by itself |
 
 `ProjectorMoveSimulationTest` drains a node with a copy that outlasts the retention, and crashes each of the three nodes of the move at different times. Every order must be exact in the view within 250 ms. It fails without either of the first two rules.
+
+On six local processes under 4,000 checked operations/s, we drained a projector node three times, and 0.3 s later killed the remaining, the added and the drained node in turn. Only the eight connections to the killed nodes failed.
+The slowest page took 122 ms and the slowest token read 183 ms, no stage was dropped, no view was rebuilt, and `verify` found all equal. This was one run with 255,000 orders, so the copies were short.
+
+## A node that returns
+
+In a fault test, a node stayed `recovering` for six minutes and received 4.7 GB. Its logs are gone, so we looked for amplification in both ways of returning, with one projector node beside its sibling and 500,000 orders. These are single runs on a busy machine.
+
+| The node returns | Its sibling had received | It received | Until it was `up` |
+| --- | --- | --- | --- |
+| With an empty disk, 16 s after the load, copying its sibling | 33 MB | 42 MB | 6 s |
+| With its disk, having missed four updates of every order | 182 MB | 841 MB | 29 s |
+
+- **An emptied or new replica repeated the build** and every later cut, for as long as the dataflow's start cut was retained. It now asks each live sibling for a checkpoint first, which is the first row.
+- **A replay reads the log 4.6 times**, because the stages resume from different checkpoints and run at different speeds, so they rarely share a reader. That is not what takes the time: the operators had 62% of the Java samples, and storing their output 19%.
+
+We did not make the stages wait for each other. It would save traffic but little time, and would let one slow view delay the recovery of the others. The larger gain is to copy instead of replaying after a long outage. That needs the size of the sibling's state to decide,
+and a download beside the old checkpoint, which must survive the sibling's failure. It is not built.
