@@ -64,6 +64,10 @@ class SharedLookupSimulationTest extends ScriptedSimulationBase {
 
         session.execute("REFRESH MATERIALIZED VIEW v0");
         assertThat(countSharedLookups("v0")).isEqualTo(3);
+        session.execute("REFRESH MATERIALIZED VIEW v2");
+        writeAndCompare(50, /* mayFail= */ false);
+        assertThat(listStoredDataflows()).as("with both tables computed anew").hasSize(QUERIES.size() + 5);
+
         List.of("v0", "v1", "v2", "v3", "v4", "v5").forEach(this::dropView);
         writeAndCompare(60, /* mayFail= */ false);
         assertThat(listStoredDataflows()).hasSize(4);
