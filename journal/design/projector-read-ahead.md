@@ -42,6 +42,23 @@ many times slower than the page cache. Instead each operator says which paths a 
   We found it by reading, not in a run. Loaded values are now dropped if a write-back ended meanwhile.
 - A stage that awaited its loader counted as awaiting input, so its wide rows did not make other stages wait. That is fixed, but it cannot have caused the stage that `ManyWideViewsIT` once dropped: that test has three rows, so no load ever started.
 
+## Alternating measurement
+
+One node of four cores with `--memory 3g`, two view partitions, 1.5 million products and uniform keys, on an AMD EPYC with its files in the page cache. Two builds alternated; in one, `StateLoader.isNeeded` always returned false.
+Each run saturated the node with writes for 9 s after 14 s of warm-up, and then sent 24,000 reads/s and 6,000 writes/s for 9 s.
+
+| Three runs each | On the loop | Ahead |
+| --- | --- | --- |
+| Saturated writes/s | 2,607; 5,692; 12,359 | 5,916; 8,432; 19,121 |
+| Order history p99, ms | 40; 9.6; 6.7 | 30; 8.6; 5.8 |
+| Write p99, ms | 43; 20; 15 | 49; 23; 18 |
+| Token read p50 / p99, ms | 23 / 373; 8.4 / 55; 6.1 / 35 | 51 / 330; 7.6 / 44; 5.7 / 76 |
+| Counted read-aheads per 100 misses, with the load | 15; 16; 20 | 30; 32; 43 |
+| The host delayed the cores by, s | 46; 14; 0.2 | 59; 3.6; 0.2 |
+
+Reading ahead was faster in every pair, but the host also became quieter from run to run. Only the last pair was undisturbed, and there it gave 55% more writes. Below saturation the pages gained a little and the writes' p99 lost 3 to 6 ms.
+The first column still counts read-aheads, so the switch did not disable every path. We keep reading ahead.
+
 ## What remains
 
 The loop still reads rows over 8 KiB, records that were evicted before their use, lookups beyond 256 KiB of changes in a cut, deferred fan-outs' first leaves, and stored output for a lagging consumer.
