@@ -141,6 +141,10 @@ final class TableCopier {
                     .<Callable<Boolean>>mapToObj(index -> () -> {
                         try (Connection reader = snapshot.openReader();
                                 RetryingConnection target = new RetryingConnection(url, index)) {
+                            // A lock wait here is behind DDL that waits for the locks of copyTables, which is a
+                            // deadlock
+                            // that the source cannot detect. After the timeout, the copy starts over.
+                            Sql.execute(reader, "SET LOCAL lock_timeout = '200ms'");
                             for (PageRange range = ranges.poll(); range != null; range = ranges.poll()) {
                                 progress.advance(copyRange(reader, target, range, interruptedTables));
                             }

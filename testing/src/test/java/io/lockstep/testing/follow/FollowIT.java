@@ -264,6 +264,21 @@ final class FollowIT extends FollowTestBase {
     }
 
     @Test
+    void letsDdlInTheSourceProceedDuringACopy() throws Exception {
+        executeInSource(
+                "CREATE TABLE large (k int PRIMARY KEY); INSERT INTO large SELECT generate_series(1, 50000)",
+                "CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)");
+        launchFollower("--jobs", "1");
+        String lockQuery = "SELECT FROM pg_locks WHERE relation = 't'::regclass AND mode = 'AccessShareLock'";
+        waitUntil(() -> !querySource(lockQuery).isEmpty() || readFollowerLog().contains("following"));
+
+        executeInSource("SET lock_timeout = '3min'", "ALTER TABLE t ADD v int; UPDATE t SET v = 2");
+
+        waitForOutput("following");
+        assertSameRows("TABLE t");
+    }
+
+    @Test
     void stopsPublishingATableThatItCanNoLongerFollow() throws Exception {
         executeInSource("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)");
         startFollower();
