@@ -76,11 +76,11 @@ do not coincide with the faults. In the second, the independent cluster beside i
 
 ### The fault schedule
 
-[Its table](../../docs/guarantees.md#measured-recovery) has one run on twelve nodes. A throttled node was at half of its share after 0.4 to 0.9 s, and at zero after 2.4 to 3.8 s. No other node moved, except when the controller's leader was throttled: its
+[Its table](../../docs/guarantees.md#measured-recovery) has a later run than this first one, on twelve nodes. A throttled node was at half of its share after 0.4 to 0.9 s, and at zero after 2.4 to 3.8 s. No other node moved, except when the controller's leader was throttled: its
 successor was then marked for its own delay, and the controller moved twice.
 
 The worst case was a return with an empty disk. The two other nodes of its trio were marked for their delay, presumably from serving its copies, and fell to zero. **The clients then sent all reads of their partition to the new node** as soon as it was no longer `slow`:
-the page p99 rose to 428 ms in the seconds after that. Clients now avoid slow nodes only while those are at most half of the candidates, which we have not measured. View checkpoints are still served at full priority.
+the page p99 rose to 428 ms in the seconds after that. Clients now avoid slow nodes only while those are at most half of the candidates, which we have not measured.
 
 ## The controller's moves
 
@@ -113,6 +113,8 @@ A test requires that 2 s of slow fsyncs move nothing. Under load, writes queued 
 | Commit on the two followers' fsyncs alone | It would hide a slow disk entirely, but [the restart rule](restart-rule.md) loses data without the leader's |
 | Shorten the 3 s for everyone | A lightly loaded leader would leave for a delay that nobody notices |
 | **Three or more slow fsyncs in a row, which last 0.5 s and carry 100 entries** | Chosen. A single fsync of that length already moves the leaders |
+
+In one run of the fault schedule, the longest write then took 0.65 s. With hung fsyncs it took 2.7 s instead of 0.49, we infer because that run also had open transactions, for which a hand-over waits 2 s.
 
 ## Locks of a node that has failed
 
