@@ -94,6 +94,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [More memory and less disk for views](design/view-capacity.md)
 - [Storing views and projector output by column](design/columnar-compression.md)
 - [Planning for two billion orders](design/two-billion-orders.md)
+- [Release 0.3.0 on up to 1,000 small machines](design/two-core-clusters.md)
 - [Builds that use every machine](design/parallel-builds.md)
 - [A parallel backup that can resume](design/parallel-backup.md)
 - [An audit that scales: stored exchanges, shared scans and a paced pass](design/audit-jobs.md)

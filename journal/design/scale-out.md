@@ -3,7 +3,7 @@
 ## Problem
 
 Hold 150,000 writes/s and 2 million reads/s on hundreds of small machines, with a design that works at 1,000. The
-current figures and the hardware are in [docs/sizing.md](../../docs/sizing.md). Every run below was made once.
+final figures and the hardware are in [their own entry](two-core-clusters.md). Every run below was made once.
 
 ## Spreading cuts
 

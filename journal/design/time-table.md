@@ -1,7 +1,67 @@
 # Where the time goes
 
-The main job is 2 million reads/s and 150,000 writes/s on 24 machines of eight cores, with 253 million orders. **It is served, but no run has held the limits.** This entry has the latest tables, what stands in the way, and then the earlier tables.
+The main job is 2 million reads/s and 150,000 writes/s, with 2 billion orders on 64 machines of six cores, or 253 million on 24 of eight. **It is served, but no run has held the limits.** This entry has the latest tables, what stands in the way, and then the earlier tables.
 [Measuring a cluster](../../docs/measuring.md) describes the command that prints them.
+
+## Two billion orders
+
+One run of `bench/schedules/two-billion.toml` on 384 cores, for [this question](two-billion-orders.md#the-question-for-the-first-run). It began at 11d541d7, and from the restart on also had the fix for the crash and 32 pages of
+parent keys in flight. [Sizing](../../docs/sizing.md#two-billion-orders) has the latencies and sizes. The hosts stole 6% of the median machine's CPU time under load, and 35% of the worst one's.
+
+The least times allow 16 us of CPU time per order for a load with its views, 5 for a rebuild and 4 for `verify`, on all cores, or on the 100 idle ones for the rebuild. A server counts as done at 95% of its CPU time in that phase.
+*Sending* is the nodes' kernel time, and then the network's tunnels.
+
+| Phase | Took, s | Least | Done: half; 90%; last | Computing | Sending | Disk wait | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 73 million sellers, products and customers | 33 | | All at the end | 84 | 37; 40 | 1 | 28 | 195 |
+| About 500 million orders, while the shards load the product keys | 227 | | 217; 222; 222 | 52 | 15; 59 | 2 | 34 | 220 |
+| About 920 million orders | 150 | | 145; 145; 150 | 89 | 21; 36 | 3 | 30 | 206 |
+| *A crash, its fix, a restart of all nodes, and the search for the missing rows* | *330* | | | | | | | |
+| The product keys again | 40 | | All at the end | 119 | 20; 44 | 2 | 29 | 169 |
+| The remaining orders | 115 | | All at the end | 85 | 20; 30 | 4 | 28 | 219 |
+| 200 million reviews | 245 | | 185; 230; 235 | 46 | 11; 30 | 1 | 30 | 268 |
+| Views, until `seller_dashboard` starts | 310 | | 295; 295; 305 | 139 | 24; 58 | 0 | 26 | 135 |
+| Views, the rest | 367 | | 325; 340; 350 | 117 | 15; 33 | 1 | 24 | 197 |
+| **The load, without the interruption** | **1,487** | **83** | | | | | | |
+| The full load of traffic | 600 | 9 cores | | 130 | 34; 88 | 2 | 28 | 100 |
+| That with the rebuild of `order_history` | **Over 626** | 105 | Cancelled | 171 | 41; 87 | 2 | 21 | 60 |
+| `verify` of 2.23 billion orders, all equal; the cores are those of its first 335 s | **382** | 23 | | 138 | 32; 18 | 3 | 9 | 187 |
+
+The targets were 15 minutes for each job, and only `verify` met its target. **No job was bound by the CPU of the whole cluster.** The last were last for these reasons:
+
+- **Tables.** Each `COPY` has rows for all 128 shards, so the slowest leader sets the pace. That was a machine with a third of its time stolen, or one that was still [loading the product keys](parent-keys.md).
+- **The crash.** A look-up of parent keys exceeded its work budget and was cancelled, which stopped its node. The loader then failed, because it did not repeat a `COPY`. Both are fixed. A temporary patch
+  resumed the load, and the views then read exactly the expected 2,003,000,000 orders.
+- **Reviews.** Their references start with an empty key set, and all 264 connections began at once. Checks queued for over 5 s, and 447 statements failed. The loader repeats a statement by asking for each of its 15,000 customers
+  in turn, which took 40 s each time. It now sets a longer timeout; that has not run at this size.
+- **Views.** A build starts at most four dataflows, so `seller_dashboard` began after 310 s, and its last stages run on one event loop of each machine. Those loops were saturated while 265 cores idled.
+  All of its replicas finished within the last 70 s.
+- **The rebuild** had about two thirds of its orders in the views when the 540 s of traffic ended. After 86 s more without traffic, it had read nearly all rows, but still had to finish its lookups and catch up. We cancelled it to leave time for `verify`.
+  The two generations share the view memory, and block reads rose from 106,000 to 257,000 a second. **In the last 100 s of traffic, both replicas of one view partition fell behind, by up to 22 s**, and up to half of all writes were refused.
+  We did not find out why it was that partition. Two reads failed with `72000`.
+- **`verify`** kept 340 cores busy for a minute. For the next 80 s, half of the machines idled while about twenty scanned. We infer that those led the most shards.
+
+| Mean stage at 100%, ms: median; 90%; slowest machine | 64 machines | During the rebuild | 8 machines, with the same load on each |
+| --- | --- | --- | --- |
+| `commit` | 17; 22; 31 | 19; 33; 47 | 7.3; 9.4; 9.4 |
+| `report`, of which `cut` | 52; 57; 62, of which 21 | 64; 73; 107, of which 29 | 14; 16; 16, of which 6.5 |
+| `input_1`, after the first exchange | 59; 63; 145 | 80; 154; 1,967 | 5.2; 6.1; 6.7 |
+| `input_2`, after the second | 121; 125; 164 | 179; 197; 222 | 8.4; 9.2; 11 |
+| `apply` | 164; 176; 197 | 236; 249; 273 | 12; 13; 20 |
+| Token read, p50 / p99; the least is 15 | 186 / 463 | 283 / 672 | 23 / 59 |
+| Cuts/s; peer frames/s of one machine | 53; 9,000 | 48; 8,000 | 146; 6,700 |
+| Node CPU time per read, us | 81 | 105 | 68 |
+
+A stage computes for about a millisecond. **Each exchange takes 60 ms on 64 machines, and 4 on 8**, also at half of the load. We infer that it waits for the slowest of 32 pairs, and each consumer for the slowest of its 32 links.
+The tunnels used 88 cores for 2.7 million packets a second, and `SELECT 1` had a median of 12 ms. Three of the 32 generators had 93% of the timeouts, and set the merged page p99.
+The controller's leader changed five times in the ten minutes.
+
+What we would change first, in order:
+
+1. Use fewer projector partitions for steady traffic than for builds, or exchange through fewer links. The earlier [spans](projector-spans.md) did that, but their moves were unsafe. A longer `cut_interval_ms` is untried at this size.
+2. Keep a build from evicting the readable generation's blocks, and pace it by the lag of the readable views.
+3. Start all dataflows of a build together, and spread the stages of one over the event loops.
+4. Let the scans of `verify` use all replicas of a shard.
 
 ## Before and after, at full size
 
@@ -91,6 +151,8 @@ Beyond 5 s of lag a session no longer prefers that view's cut, so every pipeline
 The last run's direct steps did not start, because one node was still recovering.
 
 ## What stands in the way
+
+This list is for the run at ace1ebfd on 24 machines, which has not been repeated. Items 2 to 6 have had changes since.
 
 1. **The machines' network.** Each sends all packets through one thread, which 25,000 packets/s each way nearly fill. With the reads alone, `SELECT 1` has a p99 of 38 to 67 ms, so the page limit cannot hold on these machines. With writes its median is 6 to 20 ms, and a token read
    crosses about eight links. By our estimate three quarters of the packets are now the clients'.

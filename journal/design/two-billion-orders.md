@@ -1,6 +1,6 @@
 # Planning for two billion orders
 
-[Sizing](../../docs/sizing.md#two-billion-orders-computed) has the resulting budget. This file has its measurements, and what computing it revealed.
+[Sizing](../../docs/sizing.md#two-billion-orders) and [the time table](time-table.md#two-billion-orders) have the run. This file has its questions, its rehearsals, and what computing its budget revealed.
 
 ## The question for the first run
 
@@ -10,13 +10,22 @@ are far larger per order, and because 30 million products change the miss rates 
 The rehearsal below cannot answer it either: it has 4 partitions instead of 32, so its exchanges have an eighth of the peers, and it waits for the slowest of 8 machines instead of 64.
 
 We first planned 48 machines of eight cores. Only 24 GB of their 32 GiB disks turned out to be free for the data, which does not hold a rebuild. 64 machines of six cores have a third more disk, but repeat the product rows
-more often, so that 7% of what pages need does not fit in memory. We chose them because a full disk stops the run, whereas a miss usually hits the operating system's cache. The schedule has run only on three local nodes with
-little data.
+more often, so that 7% of what pages need does not fit in memory. We chose them because a full disk stops the run, whereas a miss usually hits the operating system's cache.
 
 ## The question for the rehearsal
 
 How fast does a machine of that shape load once `seller_dashboard` exceeds its memory, and how much disk do the load and the rebuild take at their peaks? Nodes on one machine share a disk and a page cache, and have
 no network that costs CPU time. Eight machines with an eighth of the orders and partitions are the fewest that give each the same share as in the full run, with one view and one projector replica.
+
+| Rehearsal | Finding | Change |
+| --- | --- | --- |
+| Maintaining the views during the load | 200,000 orders/s with [larger cuts](bulk-cuts.md), and 150,000 once the view memory was nearly full | The run [builds its views last](parallel-builds.md) |
+| Views last, 10 million products | Two projector workers were saturated beside idle cores | Six loops have three workers. That was not measured by itself |
+| The same | A pair of slow machines lost a replica to a node that already had one, whose disk then reached 22 GB instead of 15. A second such move coincided with the collapse of the full load | A slow replica moves only to a node with fewer |
+| Views last, 3.75 million products, which matches the projectors' state | Tables took 332 s and views 428. The rebuild under load had not ended after 305 s, and `verify` took 155. The peak disk was 15 GB | None |
+
+**The rehearsals underestimated every job**: on 64 machines, tables took 2.4 times as long, views 1.6 times and `verify` 2.5 times, and the peak disk was 23 GB. Eight machines have fewer stragglers, an eighth of the product keys, and a fifth of
+the product rows in each view partition. We had also allowed no time for a failure, and so had to cancel the rebuild.
 
 ## Measurements
 
@@ -63,8 +72,8 @@ All six runs held every limit. On an oversubscribed machine, the same experiment
 
 ## The load became slower
 
-A load of 253 million orders on 24 machines took about 690 s with these changes and others of the same day, and 391 s before. The cause is not established. On three nodes the load is 15 to 23% slower, of which the
-[checksums](table-checksums.md) explain about 4%. We suspect compression for the rest. In the large load most output also stayed on two to four of the eight projector partitions. Repeat that load before the one of 2 billion orders.
+A load of 253 million orders on 24 machines took about 690 s with these changes and others of the same day, and 391 s before. One cause was [small cuts](bulk-cuts.md), and another that all dataflows of a node shared one worker. On three nodes the load is 15 to 23% slower, of which the
+[checksums](table-checksums.md) explain about 4%. We suspect compression for the rest. In the large load most output also stayed on two to four of the eight projector partitions. That load has not been repeated.
 
 ## What is not done
 
