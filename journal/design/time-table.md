@@ -34,7 +34,7 @@ The targets were 15 minutes for each job, and only `verify` met its target. **No
   resumed the load, and the views then read exactly the expected 2,003,000,000 orders.
 - **Reviews.** Their references start with an empty key set, and all 264 connections began at once. Checks queued for over 5 s, and 447 statements failed. The loader repeats a statement by asking for each of its 15,000 customers
   in turn, which took 40 s each time. It now sets a longer timeout; that has not run at this size.
-- **Views.** A build starts at most four dataflows, so `seller_dashboard` began after 310 s, and its last stages run on one event loop of each machine. Those loops were saturated while 265 cores idled.
+- **Views.** A [build](parallel-builds.md) starts at most four dataflows, so `seller_dashboard` began after 310 s, and its last stages run on one event loop of each machine. Those loops were saturated while 265 cores idled.
   All of its replicas finished within the last 70 s.
 - **The rebuild** had about two thirds of its orders in the views when the 540 s of traffic ended. After 86 s more without traffic, it had read nearly all rows, but still had to finish its lookups and catch up. We cancelled it to leave time for `verify`.
   The two generations share the view memory, and block reads rose from 106,000 to 257,000 a second. **In the last 100 s of traffic, both replicas of one view partition fell behind, by up to 22 s**, and up to half of all writes were refused.
