@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.lockstep</groupId>
     <artifactId>lockstep</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>lockstep-server</artifactId>
   <description>Wires roles into a node: configuration, metrics and the console</description>

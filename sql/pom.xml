@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.lockstep</groupId>
     <artifactId>lockstep</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>lockstep-sql</artifactId>
   <description>Parser adapter, catalog, analyzer, planner, expressions and the batch executor</description>

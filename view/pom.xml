@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.lockstep</groupId>
     <artifactId>lockstep</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>lockstep-view</artifactId>
   <description>The readable indexes of views</description>
