@@ -32,14 +32,7 @@ final class ImpliedConjuncts {
         return switch (node) {
             case Plan.Filter filter ->
                 new Plan.Filter(filter.input(), extendPredicate(filter.predicate(), filter.input()));
-            case Plan.Join join ->
-                new Plan.Join(
-                        join.kind(),
-                        join.left(),
-                        join.right(),
-                        join.leftKeys(),
-                        join.rightKeys(),
-                        extendPredicate(join.residual(), join));
+            case Plan.Join join -> join.withResidual(extendPredicate(join.residual(), join));
             default -> node;
         };
     }

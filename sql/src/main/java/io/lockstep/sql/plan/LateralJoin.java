@@ -173,17 +173,7 @@ public final class LateralJoin {
             case Plan.Limit limit -> limitEachKey(limit, arguments);
             case Plan.Join join
             when join.kind() == Plan.JoinKind.INNER && Expressions.isCorrelated(join.residual()) ->
-                extractEqualities(
-                        new Plan.Filter(
-                                new Plan.Join(
-                                        join.kind(),
-                                        join.left(),
-                                        join.right(),
-                                        join.leftKeys(),
-                                        join.rightKeys(),
-                                        Expressions.TRUE),
-                                join.residual()),
-                        arguments);
+                extractEqualities(new Plan.Filter(join.withResidual(Expressions.TRUE), join.residual()), arguments);
             case Plan.Project project -> {
                 KeyedRows input = extractInputKeys(plan, arguments);
                 yield input == null

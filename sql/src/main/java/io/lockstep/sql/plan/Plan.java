@@ -115,6 +115,10 @@ public sealed interface Plan extends EncodedAs<StoredPlan> {
         public List<SqlType> types() {
             return concat(left.types(), right.types());
         }
+
+        Join withResidual(Expression newResidual) {
+            return new Join(kind, left, right, leftKeys, rightKeys, newResidual);
+        }
     }
 
     /** Outputs the group keys, then the aggregates. Without keys it outputs exactly one row, even for no input. */

@@ -117,15 +117,7 @@ final class SubqueryDecorrelator {
             return plan;
         }
         if (join.kind() == Plan.JoinKind.INNER) {
-            return new Plan.Filter(
-                    new Plan.Join(
-                            join.kind(),
-                            join.left(),
-                            join.right(),
-                            join.leftKeys(),
-                            join.rightKeys(),
-                            Expressions.TRUE),
-                    join.residual());
+            return new Plan.Filter(join.withResidual(Expressions.TRUE), join.residual());
         }
         int leftWidth = join.left().types().size();
         List<Expression> left = new ArrayList<>(Plans.getColumnReferences(join.left()));
