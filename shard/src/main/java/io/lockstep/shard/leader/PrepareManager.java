@@ -265,8 +265,12 @@ final class PrepareManager {
         }
     }
 
+    /**
+     * Only an applied entry commits. A cut covers a prepare before its home commits it, and only positions that a leader has applied. So
+     * a leader that has not applied that index is deposed without knowing it, and its own entry there may even be another one.
+     */
     private void resolvePrepare(PreparedTransaction prepare, boolean isCommitted) {
-        if (prepare.isResolved || log.isClosed()) {
+        if (prepare.isResolved || log.isClosed() || (isCommitted && prepare.index > state.appliedIndex())) {
             return;
         }
         prepare.isResolved = true;
