@@ -30,6 +30,16 @@ class DeadlockDetectorTest {
     }
 
     @Test
+    void victimHasTheLeastAbortCostOfItsCycle() {
+        Waiter first = new Waiter("a", "b", true);
+        Waiter second = new Waiter("b", "c", true);
+        Waiter large = new Waiter("c", "a", true);
+        large.abortCost = 100_000;
+
+        assertThat(listVictims(first, second, large)).containsExactly(second);
+    }
+
+    @Test
     void waitThatEndedBeforeTheOtherBeganFormsNoCycle() {
         assertThat(listVictims(new Waiter("a", "b", true))).isEmpty();
 
@@ -68,6 +78,7 @@ class DeadlockDetectorTest {
         private final LockId heldLock;
         private final LockId awaitedLock;
         private final boolean isAbortable;
+        private long abortCost;
         private long previousSequence;
 
         Waiter(String heldKey, String awaitedKey, boolean isAbortable) {
@@ -78,7 +89,13 @@ class DeadlockDetectorTest {
 
         ReportLockWait createReport() {
             return new ReportLockWait(
-                    new UUID(0, number), number, isAbortable, Set.of(heldLock), Set.of(awaitedLock), previousSequence);
+                    new UUID(0, number),
+                    abortCost,
+                    number,
+                    isAbortable,
+                    Set.of(heldLock),
+                    Set.of(awaitedLock),
+                    previousSequence);
         }
 
         LockWaitStatus sendReport() {

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Finds cycles among the lock waits that gateways report. Every node has one, and nothing is replicated: the next reports rebuild the graph.
  *
  * <p>Reports describe different moments, so they can form a cycle that never existed. A cycle counts only if each of its waits
- * was reported again after this detector knew all of them. Its victim is the abortable wait that began last, so every
- * detector selects the same one.
+ * was reported again after this detector knew all of them. Its victim is the abortable wait with the least abort cost,
+ * and among those the one that began last. Neither changes during a wait, so every detector selects the same one.
  */
 public final class DeadlockDetector {
     private static final long EXPIRY_NANOS = SECONDS.toNanos(3);
@@ -34,8 +34,11 @@ public final class DeadlockDetector {
     /** Bounds the memory of the graph. A wait that does not fit is added by a later report. */
     private static final int MAX_LOCK_COUNT = 200_000;
 
-    private static final Comparator<ReportLockWait> START_ORDER =
-            Comparator.comparingLong(ReportLockWait::startMicros).thenComparing(ReportLockWait::waitId);
+    /** The greatest wait of a cycle is its victim. */
+    private static final Comparator<ReportLockWait> VICTIM_ORDER = Comparator.comparingLong(ReportLockWait::abortCost)
+            .reversed()
+            .thenComparingLong(ReportLockWait::startMicros)
+            .thenComparing(ReportLockWait::waitId);
 
     /** {@code firstSequences} has, for each awaited lock, the first report that named it together with the held locks. */
     private record Wait(ReportLockWait report, Map<LockId, Long> firstSequences, long reportedNanos) {}
@@ -85,7 +88,7 @@ public final class DeadlockDetector {
         }
     }
 
-    /** Returns whether {@code candidate} is in a confirmed cycle in which no abortable wait began later. */
+    /** Returns whether {@code candidate} is in a confirmed cycle in which no abortable wait is a better victim. */
     private boolean closesCycle(Wait candidate) {
         Set<UUID> visitedIds = new HashSet<>();
         Queue<Path> paths = new ArrayDeque<>(List.of(new Path(candidate, 0, getConfirmedSequence(candidate))));
@@ -102,7 +105,7 @@ public final class DeadlockDetector {
                 for (UUID holderId : waitIdsByHeldLock.get(awaited.getKey())) {
                     Wait holder = requireNonNull(waits.get(holderId));
                     boolean isBetterVictim =
-                            holder.report.isAbortable() && START_ORDER.compare(holder.report, candidate.report) > 0;
+                            holder.report.isAbortable() && VICTIM_ORDER.compare(holder.report, candidate.report) > 0;
                     if (!isBetterVictim && visitedIds.add(holderId)) {
                         paths.add(new Path(
                                 holder, fromSequence, Math.min(path.toSequence, getConfirmedSequence(holder))));

@@ -26,5 +26,8 @@ public interface LockContext {
 
     Stream<LockId> streamHeldLocks();
 
+    /** Returns about how many rows the open transaction has changed, locked or requested to lock. */
+    long estimateTransactionRows();
+
     LoopFuture<Void> sleep(long durationNanos);
 }

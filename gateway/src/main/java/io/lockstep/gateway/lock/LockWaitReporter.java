@@ -36,6 +36,9 @@ public final class LockWaitReporter implements Cancellable {
     /** Once a second, well within the 3 s for which a detector keeps a report. */
     private static final int ROUNDS_PER_BROADCAST = 5;
 
+    /** Smaller transactions are equally cheap to repeat. Among them the victim is the one that closed the cycle, as in PostgreSQL. */
+    private static final long MIN_ABORT_COST = 64;
+
     private static final SqlError DEADLOCK = new SqlError(SqlState.DEADLOCK_DETECTED, "deadlock detected")
             .withHint("Retry the transaction. Transactions that take their locks in the same order do not deadlock.");
 
@@ -58,7 +61,12 @@ public final class LockWaitReporter implements Cancellable {
             return false;
         }
 
-        /** Returns the timestamp by which the victim is selected: the latest one of a cycle. */
+        /** Returns the work that an abort would undo, in rows. The victim has the least of a cycle. */
+        default long estimateAbortCost(LockContext session) {
+            return session.estimateTransactionRows();
+        }
+
+        /** Returns the timestamp that selects the victim among equal abort costs: the latest one. */
         default long getStartTimestamp(long waitStartTimestamp) {
             return waitStartTimestamp;
         }
@@ -68,6 +76,7 @@ public final class LockWaitReporter implements Cancellable {
     private final EventLoop loop;
     private final Wait wait;
     private final UUID waitId;
+    private final long abortCost;
     private final long startMicros;
     private final Cancellable registration;
     private final Map<Integer, Recipient> recipientsByNodeId = new HashMap<>();
@@ -82,6 +91,7 @@ public final class LockWaitReporter implements Cancellable {
         this.wait = wait;
         this.registration = session.activity().addLockWait(wait::streamAwaitedLocks);
         this.waitId = new UUID(loop.random().nextLong(), loop.random().nextLong());
+        this.abortCost = Math.max(MIN_ABORT_COST, wait.estimateAbortCost(session));
         this.startMicros = wait.getStartTimestamp(
                 DateTimes.fromUnixMicros(loop.wallClockMicros()) - NANOSECONDS.toMicros(elapsedNanos));
         this.timer = loop.schedule(Math.max(0, FIRST_REPORT_DELAY_NANOS - elapsedNanos), this::sendReports);
@@ -155,7 +165,7 @@ public final class LockWaitReporter implements Cancellable {
             }
             isAwaitingResponse = true;
             ControllerMessage.ReportLockWait report = new ControllerMessage.ReportLockWait(
-                    waitId, startMicros, wait.isAbortable(), heldLocks, awaitedLocks, previousSequence);
+                    waitId, abortCost, startMicros, wait.isAbortable(), heldLocks, awaitedLocks, previousSequence);
             session.lane().controller().reportLockWait(nodeId, report).addCallbacks(this::handleStatus, _ -> {
                 isAwaitingResponse = false;
                 hasFailed = true;

@@ -215,6 +215,11 @@ public final class Session implements SchemaContext {
                 advisoryLocks == null ? Stream.empty() : advisoryLocks.streamHeldLocks());
     }
 
+    @Override
+    public long estimateTransactionRows() {
+        return coordinator.rows().estimateRowCount();
+    }
+
     LoopFuture<Void> releaseTransactionLocks() {
         return advisoryLocks == null ? LoopFuture.DONE : advisoryLocks.releaseTransactionLocks();
     }

@@ -142,6 +142,13 @@ public final class RowParticipant implements Participant {
         return parts.list().stream().flatMap(part -> part.shardTransaction.listBlockers().stream());
     }
 
+    /** Counts a shard key value without a changed row as one row. */
+    public long estimateRowCount() {
+        return parts.list().stream()
+                .mapToLong(part -> Math.max(part.shardKeys.size(), part.changedRowCount))
+                .sum();
+    }
+
     /** Returns whether this transaction may be chosen as the victim of a deadlock. */
     public boolean canBeDeadlockVictim() {
         return streamHeldLocks().findAny().isPresent();

@@ -73,6 +73,12 @@ final class BatchTransaction implements LockWaitReporter.Wait {
         return !session.coordinator().rows().getLockedKeys().isEmpty();
     }
 
+    /** The abort of a bulk write would leave its earlier batches committed. */
+    @Override
+    public long estimateAbortCost(LockContext owner) {
+        return Long.MAX_VALUE;
+    }
+
     /** All batches of a session have one rank as victims. Otherwise two sessions could each lose a batch. */
     @Override
     public long getStartTimestamp(long waitStartTimestamp) {

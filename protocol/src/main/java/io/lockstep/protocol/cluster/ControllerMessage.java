@@ -66,12 +66,14 @@ public sealed interface ControllerMessage extends Message {
      * States that a session keeps {@code heldLocks} until all of {@code awaitedLocks} have been released. It is repeated
      * while the wait lasts.
      *
-     * @param startMicros the SQL timestamp at which the wait, or the transaction of a bulk write, began, which only selects the victim of a deadlock
+     * @param abortCost the work that an abort would undo, the same in every report of a wait. The victim of a deadlock has the least.
+     * @param startMicros the SQL timestamp at which the wait, or the transaction of a bulk write, began. Among equal costs the victim has the latest.
      * @param isAbortable whether the waiting statement may be that victim
      * @param previousSequence the {@link LockWaitStatus#sequence} that the sender had received when it listed the locks
      */
     record ReportLockWait(
             UUID waitId,
+            long abortCost,
             long startMicros,
             boolean isAbortable,
             Set<LockId> heldLocks,

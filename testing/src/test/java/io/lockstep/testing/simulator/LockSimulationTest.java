@@ -219,6 +219,17 @@ class LockSimulationTest {
     }
 
     @Test
+    void largeTransactionThatClosesACycleIsNotItsVictim() {
+        execute(first, "BEGIN", createIncrement("customers", 1));
+        execute(second, "BEGIN", createBulkUpsert("products"));
+        CompletableFuture<Response> small = sendRequest(first, createIncrement("products", 1), "COMMIT");
+        CompletableFuture<Response> large = sendRequest(second, createIncrement("customers", 1), "COMMIT");
+
+        assertThat(awaitResponse(large).message()).isNull();
+        assertThat(awaitResponse(small).sqlState()).isEqualTo("40P01");
+    }
+
+    @Test
     void cycleThroughAnAdvisoryLockHasOneVictim() {
         execute(first, "BEGIN", "SELECT pg_advisory_xact_lock(1)");
         execute(second, "BEGIN", createIncrement("products", 1));
