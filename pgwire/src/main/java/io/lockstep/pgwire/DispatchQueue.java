@@ -98,10 +98,11 @@ public final class DispatchQueue {
             boolean isLate = now - entry.enqueuedNanos > OVERLOAD_DELAY_NANOS
                     && messageCount - entry.earlierMessageCount > OVERLOAD_MESSAGE_COUNT;
             boolean isOverloaded = overload.shouldRefuse(isShort, isLate, now);
-            messageCount += entry.source.dispatchTurn(isOverloaded);
+            int turnMessageCount = entry.source.dispatchTurn(isOverloaded);
+            messageCount += turnMessageCount;
             long turnNanos = loop.nowNanos() - now;
             now += turnNanos;
-            overload.recordTurn(isShort, isOverloaded, turnNanos);
+            overload.recordTurn(isShort, isOverloaded, turnMessageCount, turnNanos);
         }
         return now;
     }
