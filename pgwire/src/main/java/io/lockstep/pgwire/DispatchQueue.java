@@ -98,11 +98,10 @@ public final class DispatchQueue {
             boolean isLate = now - entry.enqueuedNanos > OVERLOAD_DELAY_NANOS
                     && messageCount - entry.earlierMessageCount > OVERLOAD_MESSAGE_COUNT;
             boolean isOverloaded = overload.shouldRefuse(isShort, isLate, now);
-            int turnMessageCount = entry.source.dispatchTurn(isOverloaded);
-            messageCount += turnMessageCount;
+            messageCount += entry.source.dispatchTurn(isOverloaded);
             long turnNanos = loop.nowNanos() - now;
             now += turnNanos;
-            overload.recordTurn(isShort, isOverloaded, turnMessageCount, turnNanos);
+            overload.recordTurn(isShort, isOverloaded, turnNanos);
         }
         return now;
     }

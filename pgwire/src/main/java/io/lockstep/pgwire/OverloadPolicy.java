@@ -14,7 +14,7 @@ final class OverloadPolicy {
 
     /**
      * Short turns start most writes, which cost the loop far more than their turns. While pipelines are refused and get less
-     * than this share of its time, short turns are therefore refused too, but no larger share of them than of the pipelines.
+     * than this share of its time, short turns are therefore refused too.
      */
     private static final double MIN_PIPELINE_SHARE = 0.55;
 
@@ -23,13 +23,7 @@ final class OverloadPolicy {
 
     private static final double SHORT_TURN_STEP = 1.15;
 
-    /** The weight of the earlier windows in the pipelines' message counts. One window may see only late turns, or none. */
-    private static final double MESSAGE_COUNT_DECAY = 0.8;
-
     private long windowStartNanos;
-    private double pipelineMessageCount;
-    private double servedPipelineMessageCount;
-    private int shortTurnCount;
     private long refusalNanos;
     private long pipelineNanos;
     private boolean hasLatePipeline;
@@ -46,7 +40,6 @@ final class OverloadPolicy {
             startWindow(nowNanos);
         }
         hasLatePipeline |= isLate && !isShort;
-        shortTurnCount += isShort ? 1 : 0;
         if (isLate && refusalNanos < MAX_REFUSAL_SHARE * WINDOW_NANOS) {
             return true;
         }
@@ -57,21 +50,16 @@ final class OverloadPolicy {
         return false;
     }
 
-    void recordTurn(boolean isShort, boolean isRefused, int messageCount, long durationNanos) {
+    void recordTurn(boolean isShort, boolean isRefused, long durationNanos) {
         refusalNanos += isRefused ? durationNanos : 0;
-        if (!isShort) {
-            pipelineNanos += durationNanos;
-            pipelineMessageCount += messageCount;
-            servedPipelineMessageCount += isRefused ? 0 : messageCount;
-        }
+        pipelineNanos += isShort ? 0 : durationNanos;
     }
 
     private void startWindow(long nowNanos) {
         long elapsedNanos = nowNanos - windowStartNanos;
         if (hasLatePipeline && pipelineNanos < MIN_PIPELINE_SHARE * elapsedNanos) {
-            double fairCount = shortTurnCount * servedPipelineMessageCount / Math.max(1, pipelineMessageCount);
             shortTurnLimit = Math.max(
-                    Math.max(MIN_SHORT_TURNS_PER_WINDOW, fairCount), Math.min(shortTurnLimit, admittedShortTurnCount) / SHORT_TURN_STEP);
+                    MIN_SHORT_TURNS_PER_WINDOW, Math.min(shortTurnLimit, admittedShortTurnCount) / SHORT_TURN_STEP);
         } else {
             shortTurnLimit = admittedShortTurnCount >= shortTurnLimit
                     ? shortTurnLimit * SHORT_TURN_STEP
@@ -82,8 +70,5 @@ final class OverloadPolicy {
         pipelineNanos = 0;
         hasLatePipeline = false;
         admittedShortTurnCount = 0;
-        shortTurnCount = 0;
-        pipelineMessageCount *= MESSAGE_COUNT_DECAY;
-        servedPipelineMessageCount *= MESSAGE_COUNT_DECAY;
     }
 }

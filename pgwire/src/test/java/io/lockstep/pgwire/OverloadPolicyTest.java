@@ -38,7 +38,7 @@ class OverloadPolicyTest {
                 admittedCount += policy.shouldRefuse(true, false, nowNanos) ? 0 : 1;
             }
             boolean isRefused = policy.shouldRefuse(false, arePipelinesLate, nowNanos);
-            policy.recordTurn(false, isRefused, 1, WINDOW_NANOS - admittedCount * shortTurnCostNanos);
+            policy.recordTurn(false, isRefused, WINDOW_NANOS - admittedCount * shortTurnCostNanos);
         }
         return admittedCount;
     }
