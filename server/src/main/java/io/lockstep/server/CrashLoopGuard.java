@@ -39,7 +39,8 @@ import org.slf4j.LoggerFactory;
  * <p>A start has failed if the process ends without a shutdown before its replicas have caught up. After several failed
  * starts in a row, indexes are admitted one at a time, and each is durably listed as a suspect until it has caught up.
  * One that is listed at several crashes is quarantined, for longer each time. Without the cause of a crash, a node that
- * is killed repeatedly looks the same, so the first measures cost only time. See journal/bugs/views/crash-loops.md.
+ * is killed repeatedly looks the same, so the first measures cost only time. After its quarantine, an index is admitted only
+ * when it has a dataflow to run, and delays the next only while that runs. See journal/bugs/views/crash-loops.md.
  */
 final class CrashLoopGuard implements ReplicaAdmission {
     private static final Logger LOG = LoggerFactory.getLogger(CrashLoopGuard.class);
@@ -60,7 +61,7 @@ final class CrashLoopGuard implements ReplicaAdmission {
     /** How long an index that has not caught up delays the next. */
     private static final long ADMISSION_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
-    /** Replaces {@link #ADMISSION_TIMEOUT_NANOS} after a quarantine has not helped. */
+    /** Replaces {@link #ADMISSION_TIMEOUT_NANOS} after a quarantine has not helped, and includes {@link #STABLE_NANOS}. */
     private static final long ISOLATION_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
     /** The stored record. {@code crashCounts} tells, by index id, at how many crashes an index was a suspect. */
@@ -74,10 +75,14 @@ final class CrashLoopGuard implements ReplicaAdmission {
         final long admissionNanos;
         long lastLagNanos;
 
+        /** Like {@link #lastLagNanos}, without the dataflows that stay quarantined. */
+        long lastRunningLagNanos;
+
         Suspect(long targetCut, long nowNanos) {
             this.targetCut = targetCut;
             admissionNanos = nowNanos;
             lastLagNanos = nowNanos;
+            lastRunningLagNanos = nowNanos;
         }
     }
 
@@ -174,13 +179,18 @@ final class CrashLoopGuard implements ReplicaAdmission {
     private void onTick() {
         long nowNanos = loop.nowNanos();
         clearStableSuspects(nowNanos);
-        if (decisionsByDataflowId.keySet().removeIf(this::hasRecoveredElsewhere)) {
+        crashCounts.forEach((indexId, crashCount) -> {
+            if (nowNanos - startNanos >= computeQuarantineNanos(crashCount)) {
+                endQuarantine(indexId);
+            }
+        });
+        if (decisionsByDataflowId.keySet().removeIf(this::canResume)) {
             listeners.forEach(Runnable::run);
         }
-        Optional<Integer> nextIndexId = listLocalIndexIds()
-                .filter(indexId -> !isAdmitted(indexId)
-                        && !suspectsByIndexId.containsKey(indexId)
-                        && nowNanos - startNanos >= computeQuarantineNanos(getCrashCount(indexId)))
+        Optional<Integer> nextIndexId = listLocalDataflows()
+                .filter(dataflow -> !decisionsByDataflowId.containsKey(dataflow.id()) || hasRecoveredElsewhere(dataflow))
+                .map(Dataflow::indexId)
+                .filter(indexId -> getIndexDecision(indexId) instanceof Wait && !suspectsByIndexId.containsKey(indexId))
                 .min(Comparator.comparingInt(this::getCrashCount).thenComparingInt(indexId -> indexId));
         if (nextIndexId.isEmpty() && suspectsByIndexId.isEmpty()) {
             failedStartCount = 0;
@@ -199,20 +209,24 @@ final class CrashLoopGuard implements ReplicaAdmission {
         }
     }
 
-    private void admitIndex(int indexId) {
+    /** Later dataflows of the index wait for its admission. A failure would lengthen the backoff of their build. */
+    private void endQuarantine(int indexId) {
         if (getIndexDecision(indexId) instanceof Quarantine quarantine) {
             cluster.metadata().dataflows().values().stream()
-                    .filter(dataflow -> dataflow.indexId() == indexId && !hasRecoveredElsewhere(dataflow.id()))
+                    .filter(dataflow -> dataflow.indexId() == indexId)
                     .forEach(dataflow -> decisionsByDataflowId.put(dataflow.id(), quarantine));
+            decisionsByIndexId.put(indexId, new Wait());
         }
-        decisionsByIndexId.put(indexId, new Run());
     }
 
-    private boolean hasRecoveredElsewhere(long dataflowId) {
+    private boolean canResume(long dataflowId) {
         Dataflow dataflow = cluster.metadata().dataflows().get(dataflowId);
-        return dataflow != null
-                && dataflow.state() == Dataflow.State.ACTIVE
-                && !cluster.viewBacklog().failures().containsKey(dataflowId);
+        return dataflow != null && isAdmitted(dataflow.indexId()) && hasRecoveredElsewhere(dataflow);
+    }
+
+    private boolean hasRecoveredElsewhere(Dataflow dataflow) {
+        return dataflow.state() == Dataflow.State.ACTIVE
+                && !cluster.viewBacklog().failures().containsKey(dataflow.id());
     }
 
     private void addSuspect(int indexId) {
@@ -235,6 +249,9 @@ final class CrashLoopGuard implements ReplicaAdmission {
                     && !isRetiredInQuarantine(dataflow)
                     && (!failures.containsKey(dataflow.id()) || getCrashCount(dataflow.indexId()) > 0)) {
                 suspect.lastLagNanos = nowNanos;
+                if (!decisionsByDataflowId.containsKey(dataflow.id())) {
+                    suspect.lastRunningLagNanos = nowNanos;
+                }
             }
         }
         for (int indexId : List.copyOf(suspectsByIndexId.keySet())) {
@@ -254,7 +271,7 @@ final class CrashLoopGuard implements ReplicaAdmission {
     private boolean delaysNextAdmission(int indexId, Suspect suspect, long nowNanos) {
         long elapsedNanos = nowNanos - suspect.admissionNanos;
         return getCrashCount(indexId) > QUARANTINE_CRASH_COUNT
-                ? elapsedNanos < ISOLATION_TIMEOUT_NANOS
+                ? elapsedNanos < ISOLATION_TIMEOUT_NANOS && nowNanos - suspect.lastRunningLagNanos < STABLE_NANOS
                 : elapsedNanos < ADMISSION_TIMEOUT_NANOS && suspect.lastLagNanos == nowNanos;
     }
 
@@ -263,10 +280,13 @@ final class CrashLoopGuard implements ReplicaAdmission {
     }
 
     private Stream<Integer> listLocalIndexIds() {
+        return listLocalDataflows().map(Dataflow::indexId);
+    }
+
+    private Stream<Dataflow> listLocalDataflows() {
         return cluster.metadata().dataflows().values().stream()
                 .filter(dataflow -> Stream.concat(dataflow.projectorNodeIds().stream(), dataflow.viewNodeIds().stream())
-                        .anyMatch(nodeIds -> nodeIds.contains(runtime.nodeId())))
-                .map(Dataflow::indexId);
+                        .anyMatch(nodeIds -> nodeIds.contains(runtime.nodeId())));
     }
 
     /** Indexes that started all at once are not blamed for a crash. */
@@ -289,7 +309,7 @@ final class CrashLoopGuard implements ReplicaAdmission {
                 written -> {
                     isWriting = false;
                     storedHistory = written;
-                    written.suspectIndexIds().forEach(this::admitIndex);
+                    written.suspectIndexIds().forEach(indexId -> decisionsByIndexId.put(indexId, new Run()));
                     listeners.forEach(Runnable::run);
                     storeHistory();
                 },

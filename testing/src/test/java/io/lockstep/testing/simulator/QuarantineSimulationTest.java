@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.Service;
+import io.lockstep.simulation.SimulatedNetwork;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,12 +16,7 @@ class QuarantineSimulationTest extends ScriptedSimulationBase {
 
     @Test
     void rebuiltIndexIsNotQuarantinedAfterALaterKill() {
-        startCluster(
-                4,
-                new ClusterSettings(3, 3, 1, 0, 1, 1, 300),
-                id -> id == PROJECTOR_ID
-                        ? List.of(Role.PROJECTOR)
-                        : List.of(Role.CONTROLLER, Role.SHARD, Role.VIEW, Role.GATEWAY));
+        startClusterWithOneProjector();
         ScriptedSession session = openSession(0);
         session.execute("CREATE TABLE orders (id int PRIMARY KEY)", "CREATE MATERIALIZED VIEW history AS TABLE orders");
         runForSeconds(5);
@@ -39,6 +36,42 @@ class QuarantineSimulationTest extends ScriptedSimulationBase {
 
         session.execute("SET lockstep.wait_timeout = '10s'", "INSERT INTO orders VALUES (2)");
         assertThat(session.query("SELECT count(*) FROM history")).isEqualTo("2");
+    }
+
+    @Test
+    void manyIsolatedIndexesAreRebuiltWithoutATimeoutForEach() {
+        int viewCount = 6;
+        startClusterWithOneProjector();
+        ScriptedSession session = openSession(0);
+        session.execute("CREATE TABLE orders (id int PRIMARY KEY)", "INSERT INTO orders VALUES (1)");
+        for (int i = 0; i < viewCount; i++) {
+            session.execute("CREATE MATERIALIZED VIEW history_%d AS SELECT id + %<d AS id FROM orders".formatted(i));
+        }
+        runForSeconds(5);
+        for (int killCount = 0; killCount < KILLS_UNTIL_QUARANTINE; killCount++) {
+            crashProjector();
+        }
+        // Without input, no rebuild finishes after the first quarantine, so the next crash counts against the indexes again.
+        simulation.network().setInterceptor((_, destination, message) ->
+                destination.equals(Service.PROJECTOR.addressOn(PROJECTOR_ID, destination.lane())) ? null : message);
+        runForSeconds(20);
+        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
+        crashProjector();
+
+        runForSeconds(70);
+
+        for (int i = 0; i < viewCount; i++) {
+            assertThat(session.query("TABLE history_" + i)).isEqualTo(String.valueOf(1 + i));
+        }
+    }
+
+    private void startClusterWithOneProjector() {
+        startCluster(
+                4,
+                new ClusterSettings(3, 3, 1, 0, 1, 1, 300),
+                id -> id == PROJECTOR_ID
+                        ? List.of(Role.PROJECTOR)
+                        : List.of(Role.CONTROLLER, Role.SHARD, Role.VIEW, Role.GATEWAY));
     }
 
     private void crashProjector() {
