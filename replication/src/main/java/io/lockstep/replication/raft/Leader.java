@@ -216,11 +216,11 @@ public final class Leader {
 
     private void handOverIfDiskIsDegraded() {
         DiskHealth ownHealth = state.diskHealth.getCurrentHealth();
-        if (ownHealth == DiskHealth.STALLED
-                && state.diskHealth.getLogStallTicks() <= RaftTiming.FORCED_HANDOVER_STALL_TICKS) {
-            // The write may still finish, so no open transaction is aborted yet.
+        long stallTicks = state.diskHealth.getLogStallTicks();
+        if (ownHealth == DiskHealth.STALLED && stallTicks <= RaftTiming.LONG_STALL_TICKS) {
+            // At first the write may still finish, so open transactions get time to end.
             findHealthierSuccessor(FollowerProgress::getDiskHealth, DiskHealth.FAST)
-                    .ifPresent(state.listener::onSuccessorChosen);
+                    .ifPresent(stallTicks <= RaftTiming.FORCED_HANDOVER_STALL_TICKS ? state.listener::onSuccessorChosen : this::transferLeadership);
             return;
         }
         if (ticksUntilDiskHandover > 0) {

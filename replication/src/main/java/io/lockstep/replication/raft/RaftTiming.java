@@ -27,8 +27,14 @@ public final class RaftTiming {
     /** An older report of a follower's disk may precede the fault of the leader's. */
     static final int MAX_DISK_REPORT_AGE_TICKS = 2;
 
-    /** A leader whose log has been {@link DiskHealth#STALLED} for this long aborts open transactions in order to hand over. */
-    static final int FORCED_HANDOVER_STALL_TICKS = 16;
+    /**
+     * A leader whose log has been {@link DiskHealth#STALLED} for this long aborts open transactions in order to hand over. Its write
+     * has then lasted almost as long as the silence that starts an election, which aborts them too.
+     */
+    static final int FORCED_HANDOVER_STALL_TICKS = 3;
+
+    /** After this long, the successor's disk need not be fast. */
+    static final int LONG_STALL_TICKS = 16;
 
     /** The interval between the transfers that a leader with a bad disk attempts, each of which pauses its writes. */
     static final int DISK_HANDOVER_RETRY_TICKS = 50;

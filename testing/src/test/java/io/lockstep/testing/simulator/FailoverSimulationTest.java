@@ -60,6 +60,18 @@ class FailoverSimulationTest extends ScriptedSimulationBase {
                 .isEqualTo("" + nodeId);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void hungDiskDelaysWritesByOneSecondBesideOpenTransactions(int nodeId) {
+        session.execute("CREATE TABLE carts (id int PRIMARY KEY)");
+        for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
+            int key = session.queryInt("SELECT min(g) FROM generate_series(1000, 1999) g WHERE lockstep.shard_of(g) = " + shardId);
+            openSession(GATEWAY_ID).execute("BEGIN", "INSERT INTO carts VALUES (" + key + ")");
+        }
+
+        assertThat(measureWriteDelay(nodeId, node -> node.disk().hangSyncs())).isLessThan(Duration.ofSeconds(1));
+    }
+
     @Test
     void collectorPausesAndPacketLossCauseNoElection() {
         List<RaftMessage> voteRequests = new ArrayList<>();
