@@ -57,6 +57,17 @@ class ControllerPlacementTest {
     }
 
     @Test
+    void oneFastLinkAmongEquallyDelayedOnesMovesNothing() {
+        GroupPlacement controller = cluster.getMetadata().controller();
+        int fastId = (controller.leaderId() + 1) % 3;
+        delayMillisByNodeId = nodeId -> nodeId == fastId ? 0 : 6;
+
+        runWithWrites(Duration.ofSeconds(80));
+
+        assertThat(cluster.getMetadata().controller()).isEqualTo(controller);
+    }
+
+    @Test
     void linksThatAreSlowInTurnsMoveNothing() {
         GroupPlacement controller = cluster.getMetadata().controller();
 

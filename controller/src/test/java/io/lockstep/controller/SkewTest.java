@@ -156,6 +156,41 @@ class SkewTest {
     }
 
     @Test
+    void controllerStaysOnANodeThatRecoversOnceItsShardsHaveLeft() {
+        ControllerCluster cluster = warmUp(new ControllerCluster(7, 3));
+        int leaderId = cluster.getLeaderId();
+
+        for (int second = 0; second < 60; second++) {
+            runOverloaded(cluster, Duration.ofSeconds(1), id -> id == leaderId && cluster.countLedShards(id) > 2);
+            assertThat(cluster.getLeaderId()).isEqualTo(leaderId);
+        }
+
+        assertThat(cluster.getMetadata().nodes().get(leaderId).capacityPercent()).isLessThan(100);
+    }
+
+    @Test
+    void burstsOfStallsOnEachMachineInTurnDoNotMoveTheController() {
+        ControllerCluster cluster = new ControllerCluster(15, 6);
+        Set<Integer> noisyIds = new HashSet<>();
+        for (int nodeId : cluster.members.keySet()) {
+            scheduleStalls(cluster.simulation, nodeId, id -> noisyIds.contains(id) ? 0.25 : 0.04);
+        }
+        int leaderId = warmUp(cluster).getLeaderId();
+        Set<Integer> markedIds = new HashSet<>();
+
+        for (int turn = 0; turn < 12; turn++) {
+            noisyIds.add(turn % 6);
+            cluster.simulation.runFor(Duration.ofSeconds(4));
+            markedIds.addAll(listSlowNodeIds(cluster));
+            noisyIds.clear();
+            cluster.simulation.runFor(Duration.ofSeconds(6));
+            assertThat(cluster.getLeaderId()).isEqualTo(leaderId);
+        }
+
+        assertThat(markedIds).contains(leaderId);
+    }
+
+    @Test
     void projectorsSpreadOverTheReplicaSetsAndTheirNodesLeadFewerShards() {
         ControllerCluster cluster = new ControllerCluster(
                 14, 24, new ClusterSettings(64, 3, 8, 3, 8, 2, 300), _ -> ControllerCluster.ALL_ROLES);

@@ -10,6 +10,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 final class CapacityEstimate {
     private static final int STEP_PERCENT = 25;
 
+    /** Shared machines often have bursts of milder stalls. A machine at half speed passes this limit within a second. */
+    private static final int IMPAIRED_LIMIT_PERCENT = 45;
+
     /** How long a decrease needs to show in the event loop delay. */
     private static final long SETTLE_NANOS = SECONDS.toNanos(2);
 
@@ -39,6 +42,7 @@ final class CapacityEstimate {
     private long healthyNanos;
     private long increaseDelayNanos = MIN_INCREASE_DELAY_NANOS;
     private boolean wasLastChangeAnIncrease;
+    private boolean isMachineImpaired;
 
     CapacityEstimate(int percent) {
         this.percent = percent;
@@ -63,9 +67,11 @@ final class CapacityEstimate {
         // Rounding to the nearest step keeps a share whose limit varies slightly, since an increase needs the whole
         // step.
         int roundedLimitPercent = (limitPercent + STEP_PERCENT / 2) / STEP_PERCENT * STEP_PERCENT;
+        isMachineImpaired |= limitPercent < IMPAIRED_LIMIT_PERCENT
+                || (percent == 0 && nanosSinceDecrease >= SETTLE_NANOS && condition.compareTo(Condition.OVERLOADED) >= 0);
         if (roundedLimitPercent < percent) {
             decreaseTo(roundedLimitPercent);
-        } else if (needsDecrease(condition)) {
+        } else if (percent > 0 && needsDecrease(condition)) {
             // A relapse returns to the share that the node has just carried.
             decreaseTo(
                     wasLastChangeAnIncrease && percent < 100
@@ -75,11 +81,20 @@ final class CapacityEstimate {
             percent += STEP_PERCENT;
             healthyNanos = 0;
             wasLastChangeAnIncrease = true;
+            isMachineImpaired = false;
         } else if (percent == 100 && healthyNanos >= RELAPSE_WINDOW_NANOS) {
             increaseDelayNanos = MIN_INCREASE_DELAY_NANOS;
             wasLastChangeAnIncrease = false;
         }
         return percent;
+    }
+
+    /**
+     * Returns whether less work cannot have helped the node since its share last rose: its limit was low, or it was
+     * still overloaded without a share.
+     */
+    boolean isMachineImpaired() {
+        return isMachineImpaired;
     }
 
     private long getIncreaseDelayNanos() {

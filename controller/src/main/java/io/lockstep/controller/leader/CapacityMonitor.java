@@ -67,7 +67,13 @@ final class CapacityMonitor {
         this.nodes = nodes;
     }
 
-    /** Returns whether the capacity of a node that is up has changed. */
+    /** See {@link CapacityEstimate#isMachineImpaired}. */
+    boolean isLeaderImpaired() {
+        CapacityEstimate estimate = estimatesByNodeId.get(metadata.current().controller().leaderId());
+        return estimate != null && estimate.isMachineImpaired();
+    }
+
+    /** Returns whether {@link #isLeaderImpaired}, or the capacity of a node that is up, has changed. */
     boolean updateNodes(Cut latestCut, long elapsedNanos) {
         writeRate.recordCut(latestCut, elapsedNanos);
         upIncarnationsByNodeId.keySet().retainAll(metadata.current().nodes().keySet());
@@ -97,12 +103,16 @@ final class CapacityMonitor {
                 .mapToInt(node -> getStatus(node).speed().stallPercent())
                 .sorted()
                 .toArray();
+        boolean wasLeaderImpaired = isLeaderImpaired();
         boolean hasChanged = false;
         for (List<ClusterNode> peers : Multimaps.asMap(Multimaps.index(measured, CapacityMonitor::listComparedRoles))
                 .values()) {
             hasChanged |= compareNodes(peers, stallPercents[(stallPercents.length - 1) / 2], elapsedNanos);
         }
-        return hasChanged;
+        if (isLeaderImpaired() && !wasLeaderImpaired) {
+            LOG.warn("The machine of the controller's leader is impaired, so a healthy voter will take over");
+        }
+        return hasChanged || isLeaderImpaired() != wasLeaderImpaired;
     }
 
     /** Without load, a cold process delays nobody, and would not become warm. */
@@ -144,11 +154,6 @@ final class CapacityMonitor {
                         status.isDiskImpaired() ? "impaired" : "healthy",
                         status.speed(),
                         reference);
-                if (limitPercent < 100
-                        && !node.isSlow()
-                        && node.nodeId() == metadata.current().controller().leaderId()) {
-                    LOG.warn("The machine of the controller's leader is impaired, so a healthy voter will take over");
-                }
                 metadata.putNode(node.withCapacityPercent(percent));
                 hasChanged = true;
             }

@@ -124,7 +124,7 @@ public final class ControllerLeader {
         capacities = new CapacityMonitor(uncommitted.metadata(), nodes);
         duplicates = new DuplicateProcessDetector(uncommitted, nodes);
         rebalancing = new RebalancingGate(uncommitted);
-        groups = new GroupTracker(uncommitted, nodes, rebalancing);
+        groups = new GroupTracker(uncommitted, nodes, rebalancing, capacities);
         sessions = new SessionResources(uncommitted, nodes);
         DataflowPlacer placer = new DataflowPlacer(uncommitted, nodes, health, rebalancing);
         BuildCoordinator builds = new BuildCoordinator(uncommitted, placer, health);

@@ -31,11 +31,11 @@ public final class ControllerPlanner {
         this.leaderId = metadata.controller().leaderId();
     }
 
-    /** Returns the next placement. */
-    public static GroupPlacement planGroup(ClusterMetadata metadata, LinkDelays delays) {
+    /** Returns the next placement. {@code isLeaderImpaired} tells whether less other work cannot help the leader's machine. */
+    public static GroupPlacement planGroup(ClusterMetadata metadata, LinkDelays delays, boolean isLeaderImpaired) {
         ControllerPlanner planner = new ControllerPlanner(metadata, delays);
         GroupPlacement group = planner.planVoters();
-        return group.withPreferredLeader(planner.chooseLeader(group.targetVoters()));
+        return group.withPreferredLeader(planner.chooseLeader(group.targetVoters(), isLeaderImpaired));
     }
 
     private GroupPlacement planVoters() {
@@ -69,10 +69,12 @@ public final class ControllerPlanner {
         return voters;
     }
 
-    /** Every cut waits for a change of the leader, so it leaves only a slow node, or for a lastingly faster one. */
-    private int chooseLeader(List<Integer> voters) {
-        ClusterNode leader = metadata.nodes().get(leaderId);
-        if (leader != null && leader.isSlow()) {
+    /**
+     * Every cut waits for a change of the leader, and its own work would delay the next node too. So it is the last work to leave a
+     * slow node.
+     */
+    private int chooseLeader(List<Integer> voters, boolean isLeaderImpaired) {
+        if (isLeaderImpaired) {
             return voters.stream()
                     .filter(metadata::isResponsive)
                     .max(Comparator.comparingInt(nodeId ->
@@ -80,7 +82,7 @@ public final class ControllerPlanner {
                     .orElse(GroupPlacement.NO_LEADER);
         }
         return sortByDelay(voters.stream().filter(this::hasFullCapacity)).stream()
-                .filter(nodeId -> isMuchFaster(nodeId, leaderId))
+                .filter(nodeId -> delays.isAlwaysFaster(nodeId, leaderId, MIN_GAIN_FACTOR))
                 .findFirst()
                 .orElse(GroupPlacement.NO_LEADER);
     }

@@ -2,6 +2,7 @@ package io.lockstep.controller.placement;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.math.Quantiles;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,10 +18,18 @@ public record LinkDelays(List<Window> windows) {
      *
      * @param meanNanosByNodeId has the nodes that were up in most of the window
      * @param relievedNodeIds the nodes that had less than their full capacity, and so less traffic, at some time in the window
+     * @param medianNanos the median of {@code meanNanosByNodeId}
      */
-    public record Window(Map<Integer, Long> meanNanosByNodeId, Set<Integer> relievedNodeIds) {}
+    public record Window(Map<Integer, Long> meanNanosByNodeId, Set<Integer> relievedNodeIds, long medianNanos) {
+        public Window(Map<Integer, Long> meanNanosByNodeId, Set<Integer> relievedNodeIds) {
+            this(meanNanosByNodeId, relievedNodeIds, meanNanosByNodeId.isEmpty() ? 0 : Math.round(Quantiles.median().compute(meanNanosByNodeId.values())));
+        }
+    }
 
-    /** Returns whether {@code otherId} had at least {@code minFactor} times the delay of {@code nodeId} in every window. */
+    /**
+     * Returns whether {@code otherId} had at least {@code minFactor} times the delay of {@code nodeId}, and of the median node, in
+     * every window. Among many equally noisy nodes, some are much faster than an ordinary one by chance.
+     */
     boolean isAlwaysFaster(int nodeId, int otherId, double minFactor) {
         return !windows.isEmpty()
                 && windows.stream().allMatch(window -> {
@@ -30,7 +39,7 @@ public record LinkDelays(List<Window> windows) {
                             && otherNanos != null
                             && !window.relievedNodeIds().contains(nodeId)
                             && otherNanos >= delayNanos + MIN_GAIN_NANOS
-                            && otherNanos >= minFactor * delayNanos;
+                            && otherNanos >= minFactor * Math.max(delayNanos, window.medianNanos());
                 });
     }
 
