@@ -103,6 +103,24 @@ We replayed that run's recorded delays through each rule, from every choice of f
 A window in which a node had less than its full share now disqualifies it. We also tried to keep the leader on a machine until its share is below half. A machine at half speed then
 kept the controller for over 2 s in `SkewTest`, so that threshold stays.
 
+### On 64 machines
+
+The leader then changed five times in ten minutes, and twice more as the load began. The logs and the link delays give the causes:
+
+| Moves | Cause | Rule now |
+| --- | --- | --- |
+| 4 | The leader's loop or link delay halved its share. Two of these nodes had led for under 4 s, so we infer that the controller's own work delayed them | A delay moves the controller only if it lasts for 2 s at a share of zero |
+| 1 | 27% stalls against 9%. That machine reached 45% within a minute | Stalls move it from a limit of 45%, which is 34% against 9%. This move would have come 0.5 s later |
+| 1 | A link delay of 13 to 17 ms against 4 to 7 on a follower, while the median node had 8 to 11. The node had 6 to 10 once it no longer led | The leader must also have 1.6 times the median node's delay. The voters are chosen for their links, so one of them nearly always looked much faster |
+| 1 | A link delay of 14 to 18 ms against a median of 7, which lasted after the move | It would still move |
+
+In those ten minutes the 64 nodes became `slow` 134 times, 100 times for stalls and 34 for delays. Only three nodes reached a share of zero by delays. So
+a leader that leaves every `slow` node moves twice in ten minutes even without its own work. By these rules two of the seven moves remain, both off machines that stayed slow.
+That is an attribution and no replay, since a leader that stays has other delays.
+
+A limit of a quarter again failed `SkewTest`, in which a machine with 45% stalls against 10% must lose the controller within 2 s.
+The time from the log's `Handing the controller over` to the new leader, up to 2.2 s, is mostly a new voter's catch-up or the pacing of transfers, during which the old leader makes cuts.
+
 ## A slow disk
 
 With fsyncs of 100 ms, a leader handed over after 6.8 s, because its mean came from fixed windows of 5 s. `SyncTimeMonitor` now keeps a moving mean, and needs it above 50 ms for 3 s.
@@ -114,7 +132,11 @@ A test requires that 2 s of slow fsyncs move nothing. Under load, writes queued 
 | Shorten the 3 s for everyone | A lightly loaded leader would leave for a delay that nobody notices |
 | **Three or more slow fsyncs in a row, which last 0.5 s and carry 100 entries** | Chosen. A single fsync of that length already moves the leaders |
 
-In one run of the fault schedule, the longest write then took 0.65 s. With hung fsyncs it took 2.7 s instead of 0.49, we infer because that run also had open transactions, for which a hand-over waits 2 s.
+In one run of the fault schedule, the longest write then took 0.65 s. With hung fsyncs it took 2.7 s instead of 0.49, we infer because that run also had open transactions, for which a hand-over waited 2 s, and then 0.5 s for their end.
+
+The simulator confirmed that: with an open transaction on each shard, `FailoverSimulationTest` measured 2.4 to 2.5 s on each of three nodes. The leader now hands over once its write has lasted 0.8 s, without waiting,
+and the test requires under 1 s. The price is `40001` for the open transactions after an fsync of 0.8 to 2 s, which they used to survive. A leader that is silent for 0.9 s loses them too,
+and a stall of all disks still moves nothing.
 
 ## Locks of a node that has failed
 

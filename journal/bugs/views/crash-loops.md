@@ -29,6 +29,16 @@ its log from the start cut, fatal rows included. A dataflow that has failed ever
 
 A crash more than 3 s after all replicas have caught up is not counted, because it looks like a kill.
 
+## Many isolated indexes
+
+Seed 863502 of `TransferSimulationTest` at 7fa775b2 killed the nodes so often that one of them had six indexes with three crashes each. After their
+quarantine of 20 s, each delayed the next for the whole 30 s, although none of them ran. Their old dataflows stayed quarantined, and their rebuilds
+were in a backoff of up to 64 s, which every attempt against a still quarantined index doubled. The last index would have been admitted after 170 s.
+
+Admitting all indexes that run nothing would not work: their rebuilds could then start together, and a crash would never tell them apart. So an index
+now gets its turn only when it has a dataflow to run, and keeps it only while that runs. After the quarantine, a new dataflow waits for that turn
+instead of failing. The backoff that a build has reached during the quarantine remains, and can be as long as the quarantine itself.
+
 ## Exploding joins
 
 A correction waits behind the cut that exploded. A limit on fan-out would refuse legitimate repricings, so a rebuild races the cut

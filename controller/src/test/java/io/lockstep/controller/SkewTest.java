@@ -165,7 +165,8 @@ class SkewTest {
             assertThat(cluster.getLeaderId()).isEqualTo(leaderId);
         }
 
-        assertThat(cluster.getMetadata().nodes().get(leaderId).capacityPercent()).isLessThan(100);
+        assertThat(cluster.getMetadata().nodes().get(leaderId).capacityPercent())
+                .isLessThan(100);
     }
 
     @Test

@@ -188,7 +188,8 @@ final class CrashLoopGuard implements ReplicaAdmission {
             listeners.forEach(Runnable::run);
         }
         Optional<Integer> nextIndexId = listLocalDataflows()
-                .filter(dataflow -> !decisionsByDataflowId.containsKey(dataflow.id()) || hasRecoveredElsewhere(dataflow))
+                .filter(dataflow ->
+                        !decisionsByDataflowId.containsKey(dataflow.id()) || hasRecoveredElsewhere(dataflow))
                 .map(Dataflow::indexId)
                 .filter(indexId -> getIndexDecision(indexId) instanceof Wait && !suspectsByIndexId.containsKey(indexId))
                 .min(Comparator.comparingInt(this::getCrashCount).thenComparingInt(indexId -> indexId));

@@ -68,7 +68,9 @@ final class CapacityEstimate {
         // step.
         int roundedLimitPercent = (limitPercent + STEP_PERCENT / 2) / STEP_PERCENT * STEP_PERCENT;
         isMachineImpaired |= limitPercent < IMPAIRED_LIMIT_PERCENT
-                || (percent == 0 && nanosSinceDecrease >= SETTLE_NANOS && condition.compareTo(Condition.OVERLOADED) >= 0);
+                || (percent == 0
+                        && nanosSinceDecrease >= SETTLE_NANOS
+                        && condition.compareTo(Condition.OVERLOADED) >= 0);
         if (roundedLimitPercent < percent) {
             decreaseTo(roundedLimitPercent);
         } else if (percent > 0 && needsDecrease(condition)) {

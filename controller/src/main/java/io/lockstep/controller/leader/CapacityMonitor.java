@@ -69,7 +69,8 @@ final class CapacityMonitor {
 
     /** See {@link CapacityEstimate#isMachineImpaired}. */
     boolean isLeaderImpaired() {
-        CapacityEstimate estimate = estimatesByNodeId.get(metadata.current().controller().leaderId());
+        CapacityEstimate estimate =
+                estimatesByNodeId.get(metadata.current().controller().leaderId());
         return estimate != null && estimate.isMachineImpaired();
     }
 

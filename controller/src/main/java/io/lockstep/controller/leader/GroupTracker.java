@@ -35,9 +35,11 @@ final class GroupTracker {
     private final LinkDelayHistory linkDelays;
     private @Nullable PlanInputs plannedInputs;
 
-    private record PlanInputs(ClusterMetadata metadata, boolean mayRebalance, LinkDelays linkDelays, boolean isLeaderImpaired) {}
+    private record PlanInputs(
+            ClusterMetadata metadata, boolean mayRebalance, LinkDelays linkDelays, boolean isLeaderImpaired) {}
 
-    GroupTracker(UncommittedState uncommitted, NodeTracker nodes, RebalancingGate rebalancing, CapacityMonitor capacities) {
+    GroupTracker(
+            UncommittedState uncommitted, NodeTracker nodes, RebalancingGate rebalancing, CapacityMonitor capacities) {
         this.capacities = capacities;
         this.uncommitted = uncommitted;
         this.metadata = uncommitted.metadata();
@@ -65,12 +67,14 @@ final class GroupTracker {
 
     void updatePlacement() {
         ClusterMetadata current = metadata.current();
-        PlanInputs inputs = new PlanInputs(current, rebalancing.isOpen(), linkDelays.getDelays(), capacities.isLeaderImpaired());
+        PlanInputs inputs =
+                new PlanInputs(current, rebalancing.isOpen(), linkDelays.getDelays(), capacities.isLeaderImpaired());
         if (inputs.equals(plannedInputs)) {
             return;
         }
         plannedInputs = inputs;
-        GroupPlacement controller = ControllerPlanner.planGroup(current, inputs.linkDelays(), inputs.isLeaderImpaired());
+        GroupPlacement controller =
+                ControllerPlanner.planGroup(current, inputs.linkDelays(), inputs.isLeaderImpaired());
         if (!controller.targetVoters().equals(current.controller().targetVoters())) {
             LOG.info("Moving the controller to the nodes {}", controller.targetVoters());
         }

@@ -22,7 +22,12 @@ public record LinkDelays(List<Window> windows) {
      */
     public record Window(Map<Integer, Long> meanNanosByNodeId, Set<Integer> relievedNodeIds, long medianNanos) {
         public Window(Map<Integer, Long> meanNanosByNodeId, Set<Integer> relievedNodeIds) {
-            this(meanNanosByNodeId, relievedNodeIds, meanNanosByNodeId.isEmpty() ? 0 : Math.round(Quantiles.median().compute(meanNanosByNodeId.values())));
+            this(
+                    meanNanosByNodeId,
+                    relievedNodeIds,
+                    meanNanosByNodeId.isEmpty()
+                            ? 0
+                            : Math.round(Quantiles.median().compute(meanNanosByNodeId.values())));
         }
     }
 

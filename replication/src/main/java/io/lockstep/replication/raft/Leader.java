@@ -220,7 +220,10 @@ public final class Leader {
         if (ownHealth == DiskHealth.STALLED && stallTicks <= RaftTiming.LONG_STALL_TICKS) {
             // At first the write may still finish, so open transactions get time to end.
             findHealthierSuccessor(FollowerProgress::getDiskHealth, DiskHealth.FAST)
-                    .ifPresent(stallTicks <= RaftTiming.FORCED_HANDOVER_STALL_TICKS ? state.listener::onSuccessorChosen : this::transferLeadership);
+                    .ifPresent(
+                            stallTicks <= RaftTiming.FORCED_HANDOVER_STALL_TICKS
+                                    ? state.listener::onSuccessorChosen
+                                    : this::transferLeadership);
             return;
         }
         if (ticksUntilDiskHandover > 0) {

@@ -65,7 +65,8 @@ class FailoverSimulationTest extends ScriptedSimulationBase {
     void hungDiskDelaysWritesByOneSecondBesideOpenTransactions(int nodeId) {
         session.execute("CREATE TABLE carts (id int PRIMARY KEY)");
         for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
-            int key = session.queryInt("SELECT min(g) FROM generate_series(1000, 1999) g WHERE lockstep.shard_of(g) = " + shardId);
+            int key = session.queryInt(
+                    "SELECT min(g) FROM generate_series(1000, 1999) g WHERE lockstep.shard_of(g) = " + shardId);
             openSession(GATEWAY_ID).execute("BEGIN", "INSERT INTO carts VALUES (" + key + ")");
         }
 

@@ -2,9 +2,9 @@ package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Role;
-import io.lockstep.protocol.Service;
 import io.lockstep.simulation.SimulatedNetwork;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -51,9 +51,14 @@ class QuarantineSimulationTest extends ScriptedSimulationBase {
         for (int killCount = 0; killCount < KILLS_UNTIL_QUARANTINE; killCount++) {
             crashProjector();
         }
-        // Without input, no rebuild finishes after the first quarantine, so the next crash counts against the indexes again.
-        simulation.network().setInterceptor((_, destination, message) ->
-                destination.equals(Service.PROJECTOR.addressOn(PROJECTOR_ID, destination.lane())) ? null : message);
+        // Without input, no rebuild finishes after the first quarantine, so the next crash counts against the indexes
+        // again.
+        simulation
+                .network()
+                .setInterceptor((_, destination, message) ->
+                        destination.equals(Service.PROJECTOR.addressOn(PROJECTOR_ID, destination.lane()))
+                                ? null
+                                : message);
         runForSeconds(20);
         simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
         crashProjector();
