@@ -78,3 +78,25 @@ that a small application is not refused for another's flood. Giving pipelines lo
 
 Reads exceed the saturated rate because writes fall to about half of theirs. The second run had a p99 of 70 to 440 ms at half load before the step, and so did the unrelated cluster beside it, so its
 capacity was probably lower than measured. We did not find out why. In the first second of a step the limit is still falling.
+
+## Equal shares of refusals
+
+Writes at 41 to 50% missed the target of 80%, while reads exceeded their saturated rate. So a7232cf4 kept the limit on single requests above the share that the pipelines were served, and the next commit removed that again.
+It ran beside b00a97ff on the two halves of a 32-core virtual machine, which changed sides after each run. Goodput counts the requests that were scheduled in the step, as a share of the saturated rate.
+
+| | b00a97ff | Equal shares |
+| --- | --- | --- |
+| Saturated reads, thousands per second | 239; 328; 360 | 241; 340; 359 |
+| Goodput of reads, % | 69; 62; 68 | 52; 67; 55 |
+| Goodput of writes, % | 126; 94; 68 | 128; 123; 95 |
+| Order history p99 in the worst second, s | 2.3; 1.2; 0.5 | 2.2; 1.8; 0.5 |
+| Write p99 in the worst second, s | 3.3; 3.6; 3.1 | 3.8; 4.4; 3.1 |
+| Seconds from the step's end until the write p99 is under 50 ms | 4; 5; 4 | 6; 6; 4 |
+
+**The premise no longer held.** The baseline now favours writes, and the change only moved more of the goodput from reads to writes, and slowed the recovery. Two of its reads also failed with `72000`.
+We did not find which change since the earlier runs shifted the balance.
+
+Two things stand in the way of 80% for both, by our reading of the policy and of these windows:
+
+- Refusals may take a quarter of a loop. While they do, 75% is the most that reads and writes can have together, so refusals must become cheaper.
+- Each of the 3,000 write connections carries one request, so much of the excess waits in the client, for 3 s. The node refuses single requests only while pipelines are late, and works that backlog off after the step.

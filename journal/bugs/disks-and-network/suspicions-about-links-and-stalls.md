@@ -13,3 +13,6 @@ Reviews of the code raised these. Each ran on three real nodes of 1g that shared
 
 `InputBuffer` and `DeferredReplies.undoActions` had already been bounded, and were only read: see [slow readers](../resource-limits/slow-readers.md) and
 [session state](../resource-limits/session-state-memory.md).
+
+A later report said that views stayed at `57P03` for 12 s after TCP resets, if their only replicas were on the affected nodes. At 0b8d0100, four nodes held one replica of one partition each,
+and a firewall reset all peer connections for 2, 10 and 25 s, and those of two nodes for 10 s. The last failed read, through any node, ended at most 1.8 s after the resets. We did not find the change that removed it.
