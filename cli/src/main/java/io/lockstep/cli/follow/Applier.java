@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies whole transactions of a stream, together with their position, in one transaction of the cluster. The transactions that
- * arrive during one commit form the next batch, so a batch grows with the load.
+ * arrive during one commit form the next batch, so a batch grows with the load. It reads the source's catalog, and commits, only
+ * when the source shows every transaction of the batch.
  */
 final class Applier {
     static final long NO_LIMIT = Long.MAX_VALUE;
@@ -28,6 +29,7 @@ final class Applier {
     private final FollowedSchema schema;
     private final ChangeWriter writer;
     private final LagReport lagReport;
+    private final StreamedTransactions streamedTransactions;
     private final List<Instant> commitTimes = new ArrayList<>();
     private final Set<Long> changedOids = new TreeSet<>();
 
@@ -43,6 +45,7 @@ final class Applier {
         this.schema = schema;
         this.lagReport = lagReport;
         writer = schema.writer();
+        streamedTransactions = new StreamedTransactions(source);
         committedLsn = startLsn;
         batchLsn = startLsn;
     }
@@ -63,7 +66,7 @@ final class Applier {
         try {
             addTransactions(limitLsn);
             if (batchLsn > committedLsn) {
-                schema.checkUnreplicatedChanges();
+                checkUnreplicatedChanges();
                 commitBatch();
             }
         } catch (SQLException e) {
@@ -81,6 +84,11 @@ final class Applier {
         while (batchLsn < lsn) {
             addTransactions(lsn);
         }
+        checkUnreplicatedChanges();
+    }
+
+    private void checkUnreplicatedChanges() throws SQLException, InterruptedException {
+        streamedTransactions.waitUntilVisible();
         schema.checkUnreplicatedChanges();
     }
 
@@ -94,7 +102,7 @@ final class Applier {
             if (message instanceof PgOutput.Progress(long lsn)) {
                 stream.removeMessage();
                 batchLsn = Math.max(batchLsn, lsn);
-            } else if (message instanceof PgOutput.Begin(long lsn)
+            } else if (message instanceof PgOutput.Begin(long lsn, int _)
                     && (lsn >= limitLsn || (messageCount > 0 && !stream.hasWholeTransaction()))) {
                 batchLsn = Math.max(batchLsn, lsn);
                 break;
@@ -156,7 +164,8 @@ final class Applier {
                     commitTimes.add(commit.time());
                     return messageCount;
                 }
-                case PgOutput.Begin _, PgOutput.Progress _ -> {}
+                case PgOutput.Begin begin -> streamedTransactions.addTransaction(begin.transactionId());
+                case PgOutput.Progress _ -> {}
             }
             previous = message;
         }
@@ -174,13 +183,14 @@ final class Applier {
     }
 
     /** Returns the table with the columns of the stream, or null if it is not followed yet, so that its copy will have the change. */
-    private @Nullable SourceTable findTable(long oid) throws SQLException {
+    private @Nullable SourceTable findTable(long oid) throws SQLException, InterruptedException {
         if (!schema.tables().containsKey(oid)) {
             return null;
         }
         changedOids.add(oid);
         PgOutput.Relation relation = uncheckedRelationsByOid.remove(oid);
         if (relation != null) {
+            streamedTransactions.waitUntilVisible();
             schema.adoptColumns(relation);
         }
         return schema.tables().get(oid);

@@ -72,8 +72,7 @@ final class Follower {
                 if (RetryingConnection.isTransient(e)) {
                     System.err.println("retrying after an error: " + e.getMessage());
                 } else if (failedLsn != appliedLsn && !isRetrying) {
-                    // A second attempt finds what another command has changed, and DDL of the source that was not
-                    // visible yet.
+                    // A second attempt finds what another command has changed.
                     failedLsn = appliedLsn;
                     isRetrying = true;
                 } else if (e instanceof StaleTableException cause) {
@@ -87,6 +86,7 @@ final class Follower {
     }
 
     private void follow(Source source, Mirror mirror) throws SQLException, InterruptedException {
+        source.checkAsynchronous();
         while (!source.tryLock()) {
             printNotice("waiting, because another lockstep follow is running");
             Thread.sleep(RETRY_DELAY);

@@ -18,7 +18,7 @@ final class PgOutput {
     sealed interface Message {}
 
     /** {@code commitLsn} is the start of the transaction's commit record. */
-    record Begin(long commitLsn) implements Message {}
+    record Begin(long commitLsn, int transactionId) implements Message {}
 
     record Commit(long endLsn, Instant time) implements Message {}
 
@@ -44,7 +44,11 @@ final class PgOutput {
     static @Nullable Message decodeMessage(ByteBuffer input) {
         char kind = (char) input.get();
         return switch (kind) {
-            case 'B' -> new Begin(input.getLong());
+            case 'B' -> {
+                long commitLsn = input.getLong();
+                skipBytes(input, Long.BYTES); // The time of the commit.
+                yield new Begin(commitLsn, input.getInt());
+            }
             case 'C' -> {
                 skipBytes(input, 1 + Long.BYTES); // The flags and the start of the commit record.
                 yield new Commit(input.getLong(), EPOCH.plus(input.getLong(), ChronoUnit.MICROS));

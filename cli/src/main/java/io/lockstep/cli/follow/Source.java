@@ -12,11 +12,16 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A connection to the PostgreSQL server. The publication and the replication slot of a cluster have the same name. */
 final class Source implements AutoCloseable {
     private static final int MIN_MAJOR_VERSION = 14;
+    private static final Pattern STANDBY_NAME = Pattern.compile("\"((?:[^\"]|\"\")*)\"|[^\\s,()]+");
     private static final String TABLES_QUERY = Sql.loadQuery("tables.sql");
     private static final String PARTITIONS_QUERY = Sql.loadQuery("partitions.sql");
     private static final String ENUMS_QUERY = """
@@ -35,6 +40,14 @@ final class Source implements AutoCloseable {
     record Schema(Map<Long, SourceTable> tables, List<EnumType> enums) {}
 
     record Slot(long confirmedLsn, boolean isLost, boolean isActive, long retainedBytes) {}
+
+    /** A snapshot, with the low 32 bits of its transaction ids, as the stream has them. */
+    record VisibleTransactions(int firstUnfinishedId, Set<Integer> runningIds) {
+        boolean contains(int transactionId) {
+            // The subtraction orders the ids across their wraparound.
+            return transactionId - firstUnfinishedId < 0 && !runningIds.contains(transactionId);
+        }
+    }
 
     private final DatabaseUrl url;
     private final String slotName;
@@ -88,6 +101,36 @@ final class Source implements AutoCloseable {
         }
     }
 
+    /** A commit that waited for this command would never end, since the command waits until that commit is visible. */
+    void checkAsynchronous() throws SQLException {
+        List<String> settings = Sql.queryTexts(
+                connection,
+                "VALUES (current_setting('synchronous_standby_names')), (current_setting('application_name'))");
+        String standbyNames = settings.getFirst();
+        String applicationName = settings.getLast();
+        if (STANDBY_NAME
+                .matcher(standbyNames)
+                .results()
+                .map(match -> match.group(1) == null ? match.group() : match.group(1).replace("\"\"", "\""))
+                .anyMatch(name -> name.equals("*") || name.equalsIgnoreCase(applicationName))) {
+            throw new CannotFollowException(
+                    "the source's synchronous_standby_names = '%s' would make this command (application_name '%s') a synchronous standby; list only the names of the real standbys there"
+                            .formatted(standbyNames, applicationName));
+        }
+    }
+
+    VisibleTransactions fetchVisibleTransactions() throws SQLException {
+        return Sql.query(
+                        connection,
+                        row -> new VisibleTransactions(
+                                (int) row.getLong(1),
+                                Stream.of((Long[]) row.getArray(2).getArray())
+                                        .map(Long::intValue)
+                                        .collect(Collectors.toSet())),
+                        "SELECT pg_snapshot_xmax(s)::text::bigint, array(SELECT pg_snapshot_xip(s)::text::bigint) FROM pg_current_snapshot() s")
+                .getFirst();
+    }
+
     /** Takes the lock that one follower of the cluster holds while it is connected. */
     boolean tryLock() throws SQLException {
         return Sql.query(
@@ -137,8 +180,7 @@ final class Source implements AutoCloseable {
 
     /** Returns {@code tables} with their partitions as of a position after every transaction that a stream has sent. */
     List<SourceTable> refreshPartitions(List<SourceTable> tables) throws SQLException {
-        // A transaction is streamed just before it becomes visible. This waits for its locks, which it releases
-        // afterwards.
+        // The stream can pass a transaction that only changes partitions before it is visible. This waits for its locks.
         Sql.execute(connection, "SELECT count(*) FROM unnest(?::oid[]) roots (oid), pg_partition_tree(oid)", (Object)
                 listPartitionedOids(tables));
         return addPartitions(connection, tables);

@@ -8,6 +8,8 @@ import io.lockstep.testing.process.Commands;
 import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -261,6 +263,67 @@ final class FollowIT extends FollowTestBase {
 
         assertThat(waitForExit(2)).contains("total");
         assertThat(queryCluster("TABLE u")).isEmpty();
+    }
+
+    @Test
+    void showsNoPartOfARewriteThatWaitsForASynchronousStandby() throws Exception {
+        executeInSource(
+                "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1); CREATE TABLE u (k int PRIMARY KEY)");
+        startFollower();
+        String query = "SELECT v, (SELECT count(*) FROM u) FROM t";
+
+        try (var executor = Executors.newSingleThreadExecutor()) {
+            setSynchronousStandby("absent");
+            Future<?> commit;
+            try {
+                commit = executor.submit(() -> {
+                    executeInSource("BEGIN; ALTER TABLE t ALTER v TYPE bigint USING v * 100; INSERT INTO u VALUES (1); COMMIT");
+                    return null;
+                });
+                waitUntil(() -> readFollowerLog().contains("is not visible in the source")
+                        || !queryCluster("TABLE u").isEmpty());
+                assertThat(queryCluster(query)).containsExactly("1|0");
+            } finally {
+                setSynchronousStandby("");
+            }
+            commit.get();
+        }
+
+        assertThat(queryAfterSourceWrites(query)).containsExactly("100|1");
+    }
+
+    @Test
+    void refusesToBeASynchronousStandby() throws Exception {
+        executeInSource("CREATE TABLE t (k int PRIMARY KEY)");
+        startFollower();
+
+        try (var executor = Executors.newSingleThreadExecutor()) {
+            try {
+                setSynchronousStandby("ANY 1 (absent, *)");
+                var _ = executor.submit(() -> {
+                    executeInSource("INSERT INTO t VALUES (1)");
+                    return null;
+                });
+                assertThat(waitForExit(2)).contains("synchronous_standby_names");
+                assertThat(queryCluster("TABLE t")).isEmpty();
+                launchFollower();
+                assertThat(waitForExit(2)).contains("synchronous_standby_names").doesNotContain("following");
+            } finally {
+                setSynchronousStandby("");
+            }
+        }
+
+        startFollower();
+        assertThat(queryAfterSourceWrites("TABLE t")).containsExactly("1");
+    }
+
+    private void setSynchronousStandby(String names) throws Exception {
+        executeInSource("ALTER SYSTEM SET synchronous_standby_names = '" + names + "'", "SELECT pg_reload_conf()");
+        while (!querySource("SHOW synchronous_standby_names").contains(names)) {
+            Thread.sleep(20);
+        }
+        // Commits wait for a standby only after the checkpointer has read the setting.
+        executeInSource("CHECKPOINT");
     }
 
     @Test
