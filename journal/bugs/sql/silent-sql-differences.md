@@ -17,7 +17,7 @@ which failed before its fix; `edge-cases.sql` compares neighbouring cases with a
 | `USING` of numerics | It always showed the left column | An inner join shows the one that needs no conversion | 2 |
 | `ORDER BY x COLLATE "C"` | The parser dropped the clause, so `x` named an output | It prefers the input column | 2 |
 | A set operation without columns | Grouping without keys gives one row | It groups by a constant | 2 |
-| A check of a widened integer | It kept its operators | It is bound again, unless a shift or `to_hex` could make stored rows violate it | 2 |
+| A check of a widened integer | It kept its operators | It is bound again. With a shift or `to_hex`, `ALTER TABLE` checks the stored rows, and an upgrade keeps the width | 2 |
 | `greatest` of `char(n)`, a lone `FM`, `[[.a.]]`, casts to `name` | Missing rules | Function revisions and further casts | 2 |
 
 The upgrade rebuilds the views that call `to_char`, or `greatest` or `least` of `char(n)`.
@@ -28,6 +28,5 @@ transferred every row under the key.
 
 ## Not fixed
 
-- Most writes evaluate `nextval` and subqueries in [untaken branches](untaken-branches.md).
-- A check with a shift or `to_hex` keeps its integer width, because widening reads no stored row.
+- Some writes evaluate `nextval` and subqueries in [untaken branches](untaken-branches.md).
 - A cascade may remove the child of a `NO ACTION` key. PostgreSQL's error depends on the order of its triggers, and no orphan remains here.

@@ -24,6 +24,8 @@ CREATE TABLE sales.orders (
 );
 CREATE TABLE sales.visits (path text);
 INSERT INTO sales.visits VALUES ('/'), ('/');
+CREATE TABLE sales.markers ();
+INSERT INTO sales.markers DEFAULT VALUES;
 CREATE SEQUENCE sales.invoice_numbers INCREMENT 10 CACHE 20;
 CREATE SEQUENCE unused_numbers START 7;
 CREATE MATERIALIZED VIEW totals AS

@@ -68,6 +68,11 @@ public final class SqlException extends RuntimeException {
         return Ascii.truncate(text, MAX_MESSAGE_LENGTH, "...");
     }
 
+    public static SqlException createSecondSubqueryRowError() {
+        return new SqlException(
+                SqlState.CARDINALITY_VIOLATION, "more than one row returned by a subquery used as an expression");
+    }
+
     public SqlError error() {
         return error;
     }

@@ -109,14 +109,14 @@ final class PrimaryKeyChange {
                     List<Integer> kept = columns.stream()
                             .filter(altered.getVisibleColumns()::contains)
                             .toList();
-                    return executeSql("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s"
+                    return executeSql("INSERT INTO %s %s OVERRIDING SYSTEM VALUE SELECT %s FROM %s"
                             .formatted(
                                     formatTableName(),
-                                    joinColumns(
+kept.isEmpty() ? "" : "(" + joinColumns(
                                             kept,
                                             column -> Identifiers.quote(altered.columns()
                                                     .get(column)
-                                                    .name())),
+                                                    .name())) + ")",
                                     joinColumns(kept, column -> "c" + column),
                                     copyName));
                 })

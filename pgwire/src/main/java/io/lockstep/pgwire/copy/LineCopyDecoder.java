@@ -107,7 +107,8 @@ abstract sealed class LineCopyDecoder extends CopyDecoder permits TextCopyDecode
             }
             fieldStart = decodeColumn(i, bytes, fieldStart, end, row) + 1;
         }
-        if (fieldStart <= end) {
+        // An empty line is the row of a table without columns.
+        if (fieldStart <= end && end > start) {
             throw createFormatError("extra data after last expected column");
         }
 

@@ -104,9 +104,9 @@ final class InsertBinder {
         }
         // The source also evaluates the subqueries of the other clauses: once, and at its own snapshot.
         ParameterHoister hoister =
-                new ParameterHoister(parameterCount + source.types().size());
-        OnConflict conflictAction = onConflict == null ? null : onConflict.mapExpressions(hoister::hoistSubqueries);
-        List<Expression> outputs = Plans.mapAll(returning, hoister::hoistSubqueries);
+                new ParameterHoister(analysis, parameterCount + source.types().size());
+        OnConflict conflictAction = onConflict == null ? null : onConflict.mapExpressions(expression -> hoister.hoistSubqueries(expression, /* mayBeSkipped= */ true));
+        List<Expression> outputs = Plans.mapAll(returning, output -> hoister.hoistSubqueries(output, /* mayBeSkipped= */ false));
         Plan extendedSource = appendColumns(source, hoister.getHoistedExpressions());
         return createWrite(
                 row,
@@ -214,7 +214,7 @@ final class InsertBinder {
             List<Expression> returning,
             @Nullable Plan source,
             int parameterCount) {
-        ParameterHoister hoister = new ParameterHoister(parameterCount);
+        ParameterHoister hoister = new ParameterHoister(analysis, parameterCount);
         // As in PostgreSQL, the values are computed in the order of the table's columns.
         List<Expression> values = new ArrayList<>();
         for (Expression value : row) {
@@ -225,7 +225,7 @@ final class InsertBinder {
                 table.id(),
                 values.get(table.getShardKeyColumn()),
                 List.copyOf(values),
-                onConflict == null ? null : onConflict.mapExpressions(hoister::hoist),
+                onConflict == null ? null : onConflict.mapExpressions(hoister::hoistConflictAction),
                 hoister.hoistReturning(returning));
         return new Command.Write(plan, source, hoister.getHoistedExpressions(), null);
     }

@@ -113,13 +113,16 @@ final class ModificationBinder {
         return WriteTarget.createCommand(needsGatewayPerRow ? planPerRow(filter) : planPerShardKey(filter), returning);
     }
 
-    /** For many rows, a plan that finds them one by one would become a bulk write, which commits in parts. */
+    /**
+     * For many rows, a plan that finds them one by one would become a bulk write, which commits in parts. A call that changes something
+     * needs such a plan anyway.
+     */
     private boolean selectsBranchesOnGateway() {
-        return table.primaryKey().stream().allMatch(this::isFixedByFilter)
+        boolean changesOneRowInPlace = table.primaryKey().stream().allMatch(this::isFixedByFilter)
                 && assignments.stream()
-                        .noneMatch(assignment -> table.primaryKey().contains(assignment.column()))
-                && Stream.concat(Stream.of(where), assignments.stream().map(WritePlan.Assignment::value))
-                        .anyMatch(ParameterHoister::hasGatewayBranch);
+                        .noneMatch(assignment -> table.primaryKey().contains(assignment.column()));
+        return Stream.concat(Stream.of(where), assignments.stream().map(WritePlan.Assignment::value))
+                .anyMatch(changesOneRowInPlace ? ParameterHoister::hasGatewayBranch : ParameterHoister::hasChangingBranch);
     }
 
     /** Returns whether a conjunct of WHERE equates {@code column} with one value for all rows. */
@@ -140,7 +143,7 @@ final class ModificationBinder {
 
     private Command.Write planPerShardKey(ShardKeyFilter filter) {
         ParameterHoister hoister =
-                new ParameterHoister(analysis.getParameterTypes().size());
+                new ParameterHoister(analysis, analysis.getParameterTypes().size());
         Expression keyColumn = Plans.getColumnReferences(input).get(table.getShardKeyColumn());
         List<Expression> residual = filter.otherConjuncts();
         Expression singleKey = filter.value();
@@ -186,7 +189,7 @@ final class ModificationBinder {
     }
 
     private Command.Write planPerRow(ShardKeyFilter filter) {
-        ParameterHoister hoister = new ParameterHoister(
+        ParameterHoister hoister = new ParameterHoister(analysis, 
                 analysis.getParameterTypes().size(), table.columns().size(), selectsBranchesOnGateway());
         List<Expression> key = table.primaryKey().stream()
                 .map(Plans.getColumnReferences(input)::get)

@@ -10,19 +10,25 @@ import io.lockstep.sql.plan.ScanQuery;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Replaces the parts of a write that a shard cannot evaluate by parameters that the gateway computes. */
 final class ParameterHoister {
     private static final int NO_SOURCE_ROW = Integer.MAX_VALUE;
 
+    /** The signatures of the functions that change something, apart from nextval, whose needless call only leaves a gap. */
+    private static final Pattern CHANGING_FUNCTION = Pattern.compile(
+            "(setval|set_config|pg_(try_)?advisory_\\w+|pg_(cancel|terminate)_backend|pg_stat_statements_reset)\\(.*");
+
+    private final Analysis analysis;
     private final int firstIndex;
     private final int tableWidth;
     private final boolean hoistsConditionals;
     private final List<Expression> hoisted = new ArrayList<>();
 
     /** Creates a hoister of expressions without columns, whose first parameter has the index {@code firstIndex}. */
-    ParameterHoister(int firstIndex) {
-        this(firstIndex, NO_SOURCE_ROW, false);
+    ParameterHoister(Analysis analysis, int firstIndex) {
+        this(analysis, firstIndex, NO_SOURCE_ROW, false);
     }
 
     /**
@@ -30,7 +36,8 @@ final class ParameterHoister {
      *
      * @param hoistsConditionals whether the gateway evaluates the whole of each CASE or COALESCE that {@link #hasGatewayBranch}
      */
-    ParameterHoister(int firstIndex, int tableWidth, boolean hoistsConditionals) {
+    ParameterHoister(Analysis analysis, int firstIndex, int tableWidth, boolean hoistsConditionals) {
+        this.analysis = analysis;
         this.hoistsConditionals = hoistsConditionals;
         this.firstIndex = firstIndex;
         this.tableWidth = tableWidth;
@@ -58,6 +65,14 @@ final class ParameterHoister {
         return Expressions.anyMatch(expression, ParameterHoister::selectsGatewayBranch);
     }
 
+    /** Like {@link #hasGatewayBranch}, for the parts that change something. */
+    static boolean hasChangingBranch(Expression expression) {
+        return Expressions.anyMatch(
+                expression,
+                node -> hasColumns(node)
+                        && ConditionalBranches.maySkip(node, part -> changesState(part) || isNextvalCall(part)));
+    }
+
     /** Returns the columns that the gateway reads to compute the hoisted parts of {@code expression}. */
     BitSet findHoistedColumns(Expression expression) {
         BitSet columns = findGatewayColumns(expression);
@@ -81,10 +96,15 @@ final class ParameterHoister {
     }
 
     Expression hoist(Expression expression) {
-        return hoist(expression, hoistsConditionals);
+        return hoist(expression, hoistsConditionals, /* mayBeSkipped= */ false);
     }
 
-    private Expression hoist(Expression expression, boolean includesConditionals) {
+    /** Hoists from an expression that the shard evaluates only after a conflict. */
+    Expression hoistConflictAction(Expression expression) {
+        return hoist(expression, hoistsConditionals, /* mayBeSkipped= */ true);
+    }
+
+    private Expression hoist(Expression expression, boolean includesConditionals, boolean mayBeSkipped) {
         if (includesConditionals && selectsGatewayBranch(expression)) {
             return addParameter(expression);
         }
@@ -93,24 +113,43 @@ final class ParameterHoister {
         }
         // A call such as random() stays on the shard, which evaluates it for each row.
         boolean variesOnShard = Expressions.isVolatile(expression) && !needsGatewayPerRow(expression);
-        if (!hasColumns(expression) && !variesOnShard) {
-            return ScanQuery.isPortable(expression) ? expression : addParameter(expression);
+        if (!hasColumns(expression) && !variesOnShard && !(mayBeSkipped && hasDeferredSubquery(expression))) {
+            return ScanQuery.isPortable(expression) ? expression : addGatewayValue(expression, mayBeSkipped);
         }
         if (!needsGateway(expression)) {
-            return Expressions.mapChildren(expression, child -> hoist(child, includesConditionals));
+            return ConditionalBranches.mapChildren(
+                    expression, (child, isBranch) -> hoist(child, includesConditionals, mayBeSkipped || isBranch));
         }
-        if (tableWidth == NO_SOURCE_ROW) {
+        if (tableWidth == NO_SOURCE_ROW && hasColumns(expression)) {
             throw createWrittenRowError();
         }
-        return addParameter(expression);
+        return addGatewayValue(expression, mayBeSkipped);
     }
 
     /** Hoists only the largest parts of {@code expression} that have a subquery and are equal for all rows. */
-    Expression hoistSubqueries(Expression expression) {
-        if (hasColumns(expression) || Expressions.isVolatile(expression)) {
-            return Expressions.mapChildren(expression, this::hoistSubqueries);
+    Expression hoistSubqueries(Expression expression, boolean mayBeSkipped) {
+        if (hasColumns(expression)
+                || Expressions.isVolatile(expression)
+                || (mayBeSkipped && !needsGateway(expression) && hasDeferredSubquery(expression))) {
+            return ConditionalBranches.mapChildren(
+                    expression, (child, isBranch) -> hoistSubqueries(child, mayBeSkipped || isBranch));
         }
-        return Expressions.containsSubquery(expression) ? addParameter(expression) : expression;
+        return Expressions.containsSubquery(expression) ? addGatewayValue(expression, mayBeSkipped) : expression;
+    }
+
+    private Expression addGatewayValue(Expression value, boolean mayBeSkipped) {
+        if (mayBeSkipped && Expressions.anyMatch(value, ParameterHoister::changesState)) {
+            throw SqlException.unsupported(
+                            "a function with a side effect, other than nextval, in ON CONFLICT or in a branch of RETURNING")
+                    .withHint("Call it in a statement of its own.");
+        }
+        return mayBeSkipped && DeferredSubqueries.needsDeferral(value)
+                ? DeferredSubqueries.deferRowCountCheck(analysis, (Expression.Subquery) value, this::addParameter)
+                : addParameter(value);
+    }
+
+    private static boolean hasDeferredSubquery(Expression expression) {
+        return !Expressions.isVolatile(expression) && Expressions.anyMatch(expression, DeferredSubqueries::needsDeferral);
     }
 
     List<Expression> hoistAll(List<Expression> expressions) {
@@ -124,7 +163,7 @@ final class ParameterHoister {
                 throw createWrittenRowError();
             }
         }
-        return outputs.stream().map(output -> hoist(output, false)).toList();
+        return outputs.stream().map(output -> hoist(output, /* includesConditionals= */ false, /* mayBeSkipped= */ false)).toList();
     }
 
     Expression addParameter(Expression value) {
@@ -152,6 +191,21 @@ final class ParameterHoister {
         // A session function without arguments, such as current_user, cannot fail.
         return Expressions.isSideEffectCall(node)
                 || (needsGateway(node) && !Expressions.getChildren(node).isEmpty());
+    }
+
+    private static boolean changesState(Expression node) {
+        return node instanceof Expression.Subquery subquery
+                ? Plans.containsExpression(subquery.plan(), ParameterHoister::isChangingCall)
+                : isChangingCall(node);
+    }
+
+    private static boolean isChangingCall(Expression node) {
+        return node instanceof Expression.Call call
+                && CHANGING_FUNCTION.matcher(call.function()).matches();
+    }
+
+    private static boolean isNextvalCall(Expression node) {
+        return node instanceof Expression.Call call && call.function().startsWith("nextval(");
     }
 
     private static boolean hasColumns(Expression expression) {

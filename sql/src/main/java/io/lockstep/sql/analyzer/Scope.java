@@ -178,10 +178,8 @@ record Scope(List<Field> fields, @Nullable Correlation correlation, Map<String, 
     List<Field> expandStar(@Nullable String qualifier) {
         List<Field> matches =
                 fields.stream().filter(field -> field.isVisibleAs(qualifier)).toList();
-        if (matches.isEmpty()) {
-            throw qualifier == null
-                    ? new SqlException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
-                    : createMissingRelationError(qualifier);
+        if (matches.isEmpty() && qualifier != null) {
+            throw createMissingRelationError(qualifier);
         }
         return matches;
     }

@@ -49,6 +49,11 @@ final class SelectBinder {
                 Plans.addFilter(input, Expressions.splitConjuncts(where)),
                 WindowBinder.resolveAll(select.windows()));
         terms = new TermBinder(analysis, scope, "SELECT", derivedColumns);
+        if (select.from() == null
+                && select.items().stream()
+                        .anyMatch(item -> item.term() instanceof Term.Star star && star.qualifier() == null)) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+        }
         selectList = SelectList.bind(select.items(), scope, terms, unknownTypes);
         outputs = new ArrayList<>(selectList.values());
     }

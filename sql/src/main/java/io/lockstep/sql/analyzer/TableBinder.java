@@ -7,6 +7,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.ExpressionSource;
 import io.lockstep.sql.catalog.RelationKind;
 import io.lockstep.sql.catalog.Table;
@@ -204,12 +205,22 @@ final class TableBinder {
                 defaultValue == null
                         ? widened
                         : widened.withDefault(convertDefault(defaultValue, widened), widened.identity()));
-        Catalog catalog = analysis.getCatalog();
         if (isWiderInteger) {
-            TableRebinder rebinder = new TableRebinder(catalog, catalog.featureVersion(), new TimeZoneSearch());
-            Table table = draft.toTable();
-            draft.checks.replaceAll(check -> rebinder.widenCheck(table, check));
+            deferredConstraints.add(this::widenChecks);
         }
+    }
+
+    private void widenChecks() {
+        Catalog catalog = analysis.getCatalog();
+        TableRebinder rebinder = new TableRebinder(catalog, catalog.featureVersion(), new TimeZoneSearch());
+        Table table = draft.toTable();
+        draft.checks.replaceAll(check -> {
+            CheckConstraint widened = rebinder.widenCheck(table, check);
+            if (!widened.equals(check) && TableRebinder.dependsOnIntegerWidth(check)) {
+                constraints.checkStoredRows(widened);
+            }
+            return widened;
+        });
     }
 
     /** Unlike in PostgreSQL, a value that is too long only by trailing spaces fails too, since no row is rewritten. */

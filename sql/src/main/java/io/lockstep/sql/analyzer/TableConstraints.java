@@ -123,8 +123,13 @@ final class TableConstraints {
                 Maps.toMap(columns, ordinal -> draft.columns.get(ordinal).name());
         draft.checks.add(new CheckConstraint(
                 name, condition, new ExpressionSource(add.condition().sql(), draft.name, columnNames, Map.of())));
+        checkStoredRows(draft.checks.getLast());
+    }
+
+    void checkStoredRows(CheckConstraint check) {
+        String name = check.name();
         draft.addRowCheck(
-                rows -> new Plan.Filter(rows, new Expression.Not(condition)),
+                rows -> new Plan.Filter(rows, new Expression.Not(check.condition())),
                 new SqlError(
                                 SqlState.CHECK_VIOLATION,
                                 "check constraint \"%s\" of relation \"%s\" is violated by some row"

@@ -47,7 +47,9 @@ final class TableRebinder {
 
     Table rebindTable(Table table) {
         TableDraft draft = new TableDraft(table);
-        draft.checks.replaceAll(check -> widenCheck(table, rebindCheck(table, check)));
+        draft.checks.replaceAll(check -> rebindCheck(table, check));
+        // An upgrade reads no rows.
+        draft.checks.replaceAll(check -> dependsOnIntegerWidth(check) ? check : widenCheck(table, check));
         draft.columns.replaceAll(column -> rebindDefault(table, column));
         return draft.toTable();
     }
@@ -70,7 +72,7 @@ final class TableRebinder {
                         ? new Expression.Column(
                                 ordinal, table.columns().get(ordinal).type())
                         : node);
-        if (widened.equals(check.condition()) || Expressions.anyMatch(widened, TableRebinder::dependsOnIntegerWidth)) {
+        if (widened.equals(check.condition())) {
             return check;
         }
         try {
@@ -107,10 +109,10 @@ final class TableRebinder {
                 .print(expression);
     }
 
-    /** Such a call could make the check false for stored rows, which widening does not read. */
-    private static boolean dependsOnIntegerWidth(Expression node) {
-        return node instanceof Expression.Call call
-                && Stream.of("<<(", ">>(", "to_hex(").anyMatch(call.function()::startsWith);
+    /** Returns whether {@link #widenCheck} could make {@code check} false for a stored row. */
+    static boolean dependsOnIntegerWidth(CheckConstraint check) {
+        return Expressions.anyMatch(check.condition(), node -> node instanceof Expression.Call call
+                && Stream.of("<<(", ">>(", "to_hex(").anyMatch(call.function()::startsWith));
     }
 
     /** Binds with the column types that {@code stored} has, since a wider one can select other casts and operators. */

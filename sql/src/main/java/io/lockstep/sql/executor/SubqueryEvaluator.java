@@ -1,7 +1,6 @@
 package io.lockstep.sql.executor;
 
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
@@ -87,9 +86,7 @@ final class SubqueryEvaluator implements Evaluator {
         boolean isScalar = subquery.kind() == Expression.SubqueryKind.SCALAR;
         for (Object[] row = operator.nextRow(); row != null; row = operator.nextRow()) {
             if (isScalar && !values.isEmpty()) {
-                throw new SqlException(
-                        SqlState.CARDINALITY_VIOLATION,
-                        "more than one row returned by a subquery used as an expression");
+                throw SqlException.createSecondSubqueryRowError();
             }
             memory.growOrThrow(Values.estimateValueBytes(row[0]), "the result of a subquery");
             values.add(row[0]);

@@ -40,7 +40,7 @@ final class RegexSyntax {
         int depth = 0;
         String previous = "(";
         for (String token : tokens) {
-            depth += isOpening(token) ? 1 : token.equals(")") ? -1 : 0;
+            depth += getDepthChange(token);
             boolean lacksOperand = isOpening(previous) || previous.equals("|") || isQuantifier(previous);
             boolean isMalformedBound = token.length() > 1 && token.startsWith("{") && !isQuantifier(token);
             if (depth < 0 || depth > MAX_DEPTH || isMalformedBound || (isQuantifier(token) && lacksOperand)) {
@@ -51,6 +51,21 @@ final class RegexSyntax {
         return depth == 0 && Collections.frequency(tokens, "(") == expectedGroupCount
                 ? new RegexSyntax(tokens).parseGroup(0)
                 : null;
+    }
+
+    static boolean exceedsMaxDepth(List<String> tokens) {
+        int depth = 0;
+        for (String token : tokens) {
+            depth += getDepthChange(token);
+            if (depth > MAX_DEPTH) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static int getDepthChange(String token) {
+        return isOpening(token) ? 1 : token.equals(")") ? -1 : 0;
     }
 
     private static boolean isOpening(String token) {

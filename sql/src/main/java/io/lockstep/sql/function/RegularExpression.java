@@ -68,6 +68,14 @@ final class RegularExpression {
         hasMixedGreediness = translation.hasGreedyPart() && translation.hasReluctantPart();
         pattern = compilePattern(
                 translation.getOutput(), translation.hasReluctantPart(), source.ignoresCase() && !source.isCorrected());
+        // The views of earlier releases store what RE2's division gave.
+        if (source.splitsGroups()
+                && source.revision() >= ScalarFunction.UNICODE_CASE_REVISION
+                && pattern.groupCount() > 0
+                && RegexSyntax.exceedsMaxDepth(translation.getTokens())) {
+            throw SqlException.unsupported(
+                    "extracting or replacing with a regular expression that has over " + RegexSyntax.MAX_DEPTH + " levels of parentheses");
+        }
         groups = source.splitsGroups() && !translation.hasReluctantPart()
                 ? RegexGroups.tryCreate(translation.getTokens(), pattern.groupCount())
                 : null;

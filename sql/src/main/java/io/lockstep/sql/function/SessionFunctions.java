@@ -86,6 +86,12 @@ final class SessionFunctions {
             }
             return true;
         });
+        functions.addUnary("lockstep.require_single_row(int4): bool", (Long rowCount) -> {
+            if (rowCount > 1) {
+                throw SqlException.createSecondSubqueryRowError();
+            }
+            return true;
+        });
         functions.addNonStrict("format_type(oid, int4): text", Volatility.SESSION, createDelegate("format_type"));
         functions.addNonStrict(
                 "set_config(text, text, bool): text", Volatility.SESSION_VOLATILE, createDelegate("set_config"));

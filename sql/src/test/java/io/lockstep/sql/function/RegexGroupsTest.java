@@ -40,6 +40,19 @@ final class RegexGroupsTest {
     }
 
     @Test
+    void refusesGroupsThatAreNestedTooDeeplyToDivide() {
+        String regex = "(".repeat(RegexSyntax.MAX_DEPTH) + "a|ab" + ")".repeat(RegexSyntax.MAX_DEPTH) + "(c|bc)";
+        int revision = ScalarFunction.UNICODE_CASE_REVISION;
+
+        assertThatCode(() -> RegularExpression.compileWithGroups(regex, false, revision))
+                .doesNotThrowAnyException();
+        assertThatCode(() -> RegularExpression.compileWithGroups("(" + regex + ")", false, revision))
+                .hasMessageContaining("over 100 levels of parentheses");
+        assertThat(RegularExpression.compile("(" + regex + ")", false, revision).occursIn("abc"))
+                .isTrue();
+    }
+
+    @Test
     void dividesEveryMatchOfNestedRepetitions() {
         for (int i = 0; i < 5_000; i++) {
             String regex = "(" + drawTerm(2) + drawTerm(0) + ")*";
