@@ -1,5 +1,7 @@
 package io.lockstep.cli.follow;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.cli.transfer.RetryingConnection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -172,13 +174,17 @@ final class Applier {
     }
 
     /** The source's catalog does not show a partition that was attached and removed again since the last batch. */
-    private void checkPartition(long rootOid, long oid) throws StaleTableException {
+    private void checkPartition(long rootOid, long oid) throws SQLException, InterruptedException {
         SourceTable root = schema.tables().get(rootOid);
         if (root != null
                 && root.isPartitioned()
                 && !root.hasPartition(oid)
                 && !schema.tables().containsKey(oid)) {
-            throw new StaleTableException(root, FollowedSchema.NEW_PARTITION_REASON);
+            streamedTransactions.waitUntilVisible();
+            schema.adoptNewPartitions();
+            if (!requireNonNull(schema.tables().get(rootOid)).hasPartition(oid)) {
+                throw new StaleTableException(root, FollowedSchema.NEW_PARTITION_REASON);
+            }
         }
     }
 

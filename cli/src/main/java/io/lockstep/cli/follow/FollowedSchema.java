@@ -84,10 +84,10 @@ final class FollowedSchema {
         for (SourceTable current : source.fetchRewrittenTables(tables.values())) {
             Migrations.checkRowsUnchanged(requireNonNull(tables.get(current.oid())), current);
         }
-        adoptEmptyPartitions();
+        adoptNewPartitions();
     }
 
-    private void adoptEmptyPartitions() throws SQLException {
+    void adoptNewPartitions() throws SQLException {
         List<SourceTable> partitioned =
                 tables.values().stream().filter(SourceTable::isPartitioned).toList();
         if (partitioned.isEmpty()) {
@@ -111,10 +111,8 @@ final class FollowedSchema {
                         stored, "had its partition " + partition.name() + " dropped, detached, truncated or rewritten");
             }
         }
-        for (long oid : versionsByOid.keySet()) {
-            if (!source.isUnused(oid)) {
-                throw new StaleTableException(stored, NEW_PARTITION_REASON);
-            }
+        if (!source.areFullyReplicated(versionsByOid.keySet())) {
+            throw new StaleTableException(stored, NEW_PARTITION_REASON);
         }
     }
 

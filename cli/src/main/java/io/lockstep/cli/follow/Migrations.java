@@ -207,7 +207,7 @@ final class Migrations {
         }
         for (SourceTable.Column old : stored.columns()) {
             SourceTable.Column column = current.findColumn(old.number()).orElse(old);
-            // VACUUM FULL also changes a column that had a missing value, and cannot be told from ALTER TYPE ... USING.
+            // For a column with a missing value and no default, VACUUM FULL looks like ALTER TYPE ... USING.
             if (current.fileNode() != stored.fileNode() && !column.version().equals(old.version())) {
                 reason = "was rewritten with a change of its column " + old.formatName()
                         + ", and PostgreSQL does not replicate those values";

@@ -2,6 +2,7 @@ package io.lockstep.cli.follow;
 
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.primitives.Longs;
 import io.lockstep.client.DatabaseUrl;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -24,6 +25,7 @@ final class Source implements AutoCloseable {
     private static final Pattern STANDBY_NAME = Pattern.compile("\"((?:[^\"]|\"\")*)\"|[^\\s,()]+");
     private static final String TABLES_QUERY = Sql.loadQuery("tables.sql");
     private static final String PARTITIONS_QUERY = Sql.loadQuery("partitions.sql");
+    private static final String NEW_PARTITIONS_QUERY = Sql.loadQuery("new-partitions.sql");
     private static final String ENUMS_QUERY = """
             SELECT nspname, typname, array(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)
             FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE typtype = 'e' ORDER BY t.oid""";
@@ -211,11 +213,15 @@ final class Source implements AutoCloseable {
                 .toArray();
     }
 
-    /** Returns whether the relation {@code oid} is empty, is replicated, and has never been truncated. */
-    boolean isUnused(long oid) throws SQLException {
-        return !Sql.queryTexts(connection, """
-                        SELECT 1 FROM pg_class
-                        WHERE oid = ?::oid AND relkind <> 'f' AND relpersistence = 'p' AND relfilenode IN (0, oid) AND pg_relation_size(oid) = 0""", oid).isEmpty();
+    /** Returns whether the stream has every row that the new partitions {@code oids} of one table have ever had. */
+    boolean areFullyReplicated(Collection<Long> oids) throws SQLException {
+        return oids.isEmpty()
+                || Sql.query(
+                                connection,
+                                row -> row.getBoolean(1),
+                                NEW_PARTITIONS_QUERY,
+                                (Object) Longs.toArray(oids))
+                        .getFirst();
     }
 
     /** Returns an LSN that follows every transaction that has committed, and that a stream reaches even if the source is idle. */

@@ -45,7 +45,7 @@ record SourceTable(
     /**
      * A column. Its {@code type} in Lockstep is text if the source has an {@code unsupportedType}.
      *
-     * @param version changes with each change of the column's definition
+     * @param version changes with each {@code ALTER COLUMN TYPE}, and with some other changes of the column
      * @param castType the type without its modifier, since a cast to that would shorten a value silently
      * @param missingValue the value of the rows that are older than the column, until the table is rewritten
      */

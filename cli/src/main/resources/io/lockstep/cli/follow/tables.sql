@@ -49,7 +49,8 @@ SELECT json_build_object(
     SELECT coalesce(json_agg(json_build_object(
       'number', a.attnum,
       'name', a.attname,
-      'version', a.xmin::text,
+      -- ALTER TYPE replaces the column's default. VACUUM FULL keeps that, but updates a column that has a missing value.
+      'version', coalesce((SELECT 'default ' || oid FROM pg_attrdef WHERE adrelid = c.oid AND adnum = a.attnum), a.xmin::text),
       'typeOid', a.atttypid::bigint,
       'typmod', a.atttypmod,
       'type', CASE WHEN supported THEN format_type(t.oid, CASE WHEN e.typname = 'interval' THEN -1

@@ -154,6 +154,38 @@ final class FollowIT extends FollowTestBase {
         assertThat(queryCluster("SELECT indexname FROM pg_indexes")).contains("events_by_note");
     }
 
+    @Test
+    void copiesOnlyForNewPartitionsThatBringRows() throws Exception {
+        executeInSource("CREATE TABLE events (id int, month int, PRIMARY KEY (id, month)) PARTITION BY LIST (month)");
+        startFollower();
+
+        executeInSource(
+                "BEGIN; CREATE TABLE january PARTITION OF events FOR VALUES IN (1); INSERT INTO events VALUES (1, 1); COMMIT");
+        assertSameRows("TABLE events");
+        assertThat(readFollowerLog()).doesNotContain("copied again");
+
+        executeInSource("""
+                BEGIN; CREATE TABLE february (LIKE events); INSERT INTO february VALUES (1, 2);
+                ALTER TABLE events ATTACH PARTITION february FOR VALUES IN (2); INSERT INTO events VALUES (2, 2); COMMIT""");
+        assertSameRows("TABLE events");
+        executeInSource("""
+                BEGIN; CREATE TABLE march (LIKE events) PARTITION BY LIST (id); CREATE TABLE march_rest PARTITION OF march DEFAULT;
+                INSERT INTO march VALUES (1, 3); ALTER TABLE events ATTACH PARTITION march FOR VALUES IN (3);
+                INSERT INTO events VALUES (2, 3); COMMIT""");
+        assertSameRows("TABLE events");
+    }
+
+    @Test
+    void keepsItsCopyWhenVacuumStoresTheDefaultOfANewColumn() throws Exception {
+        executeInSource("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1); ALTER TABLE t ADD v int DEFAULT 5");
+        startFollower();
+
+        executeInSource("VACUUM FULL t", "INSERT INTO t VALUES (2)");
+
+        assertSameRows("TABLE t");
+        assertThat(readFollowerLog()).doesNotContain("copied again");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             ALTER TABLE t ADD r int DEFAULT random() * 1000 | volatile default
