@@ -25,8 +25,37 @@ Comparing the transaction ids of the column and the rewrite would be exact only 
 
 The first version exempted columns that were added with a default, because `VACUUM FULL` changes their catalog rows too. A comparison of 28 kinds of DDL showed that this hid `ALTER TYPE ... USING` on
 such a column for good, so the exemption is gone, at the price of a needless copy. It also only looked for rewrites once a second, and meanwhile committed the other writes of the rewriting transaction. Each batch now
-asks the source for changed files first, which is one more round trip; its effect on the lag has not been measured. That query does not wait until the batch's transactions are visible. Waiting on table locks would stop the
-follower during every long `ALTER TABLE`, and waiting on transaction ids would deadlock if the follower were a synchronous standby.
+asks the source for changed files first, which is one more round trip.
+
+The OID of a column's default later replaced that exemption. `ALTER TYPE` drops the default and stores it again, and `VACUUM FULL` does not, so only a column whose default was dropped still costs the needless copy.
+
+### Transactions that are streamed before they are visible
+
+PostgreSQL streams a commit once it is flushed, but shows it only after its synchronous standbys have answered. The check for rewrites could therefore miss one, and commit the other writes of its transaction.
+With a standby that never answers, `FollowIT` showed the inserted row beside the old values of the rewritten table.
+
+| Option | Judgement |
+| --- | --- |
+| Wait for the tables' locks | It stops the follower during every long `ALTER TABLE`. |
+| Wait only for an invisible transaction that holds a strong lock in `pg_locks` | It needs the same query for visibility, and still hangs on DDL if the follower is the standby. The cluster can show a commit that a failover of the source then loses. |
+| **Wait until a snapshot of the source shows every transaction of the batch, and refuse to be a synchronous standby** | One invariant covers every read of the catalog. The lag includes that of the real standbys. |
+
+Only the last was built. The refusal loses nothing: as the only synchronous standby, the follower already waited for itself whenever it wrote to the source, as for each marker. It reads `synchronous_standby_names`,
+since `pg_stat_replication` hides the state from an ordinary user, at each connection and during each wait of over 2 s. The stream omits a transaction without followed rows, so a wait for an LSN can still return before a rewrite that is alone in its transaction has been copied.
+
+Three alternating runs of `CUSTOMERS=20000 BEST_SELLER_ORDERS=200000 DURATION=25 bench/measure-follow.sh` on an idle 32-core machine compared 3d797816 with this change on top of it. Both have the query for rewrites.
+The second also has the two fixes for needless copies, which add no query to these batches.
+
+| | Without the wait | With it |
+| --- | --- | --- |
+| Source's writes/s: the mix; only writes | 2,082 to 2,218; 7,237 to 7,567 | 2,111 to 2,332; 7,470 to 7,813 |
+| Lag p99 of the first window | 376, 317, 343 ms | 479, 446, 390 ms |
+| Of the second window | 51, 45, 46 ms | 76, 65, 63 ms |
+| Of the later windows | 40 to 72 ms | 41 to 79 ms |
+| Lag p50 of the third window, and its commits/s | 22 ms, 84 to 86 | 25 to 26 ms, 68 to 71 |
+
+The second round trip thus costs about 2.5 ms a batch, presumably because its backend waits for a core of the saturated source. One query for both checks should win that back, and was not built, since the target holds.
+The first window, which has only the first 1 to 4 s of load, misses it [as before](#the-first-window).
 
 ### Stale tables
 
@@ -53,7 +82,7 @@ PostgreSQL 18 refuses updates of a published table that has `REPLICA IDENTITY FU
 
 The publication sends a partition's changes as those of its root. It sends nothing when a partition is truncated, dropped, detached or attached. Publishing the partitions would send the truncation, but none of the others, and each has its own order of columns.
 So the follower reads the partitions' files and attachments before each commit, after waiting for their locks, and any change except a new empty partition makes the table stale. A partition that came and went
-between two checks shows in the stream's relation messages. The catalog does not tell a partition that was created in place from one that was attached with rows, so one that is filled within a batch of its creation costs a needless copy.
+between two checks shows in the stream's relation messages. A new partition may also have rows if it was created in place. `ATTACH PARTITION` updates the catalog rows of all user columns, so one such row with the transaction and command ids of the system columns' rows shows that. It must have no `xmax`, since an aborted update overwrites the command id.
 
 ## Measurement
 

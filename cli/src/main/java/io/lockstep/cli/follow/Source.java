@@ -113,7 +113,8 @@ final class Source implements AutoCloseable {
         if (STANDBY_NAME
                 .matcher(standbyNames)
                 .results()
-                .map(match -> match.group(1) == null ? match.group() : match.group(1).replace("\"\"", "\""))
+                .map(match ->
+                        match.group(1) == null ? match.group() : match.group(1).replace("\"\"", "\""))
                 .anyMatch(name -> name.equals("*") || name.equalsIgnoreCase(applicationName))) {
             throw new CannotFollowException(
                     "the source's synchronous_standby_names = '%s' would make this command (application_name '%s') a synchronous standby; list only the names of the real standbys there"
@@ -182,7 +183,8 @@ final class Source implements AutoCloseable {
 
     /** Returns {@code tables} with their partitions as of a position after every transaction that a stream has sent. */
     List<SourceTable> refreshPartitions(List<SourceTable> tables) throws SQLException {
-        // The stream can pass a transaction that only changes partitions before it is visible. This waits for its locks.
+        // The stream can pass a transaction that only changes partitions before it is visible. This waits for its
+        // locks.
         Sql.execute(connection, "SELECT count(*) FROM unnest(?::oid[]) roots (oid), pg_partition_tree(oid)", (Object)
                 listPartitionedOids(tables));
         return addPartitions(connection, tables);
@@ -216,11 +218,7 @@ final class Source implements AutoCloseable {
     /** Returns whether the stream has every row that the new partitions {@code oids} of one table have ever had. */
     boolean areFullyReplicated(Collection<Long> oids) throws SQLException {
         return oids.isEmpty()
-                || Sql.query(
-                                connection,
-                                row -> row.getBoolean(1),
-                                NEW_PARTITIONS_QUERY,
-                                (Object) Longs.toArray(oids))
+                || Sql.query(connection, row -> row.getBoolean(1), NEW_PARTITIONS_QUERY, (Object) Longs.toArray(oids))
                         .getFirst();
     }
 

@@ -112,11 +112,15 @@ final class PrimaryKeyChange {
                     return executeSql("INSERT INTO %s %s OVERRIDING SYSTEM VALUE SELECT %s FROM %s"
                             .formatted(
                                     formatTableName(),
-kept.isEmpty() ? "" : "(" + joinColumns(
-                                            kept,
-                                            column -> Identifiers.quote(altered.columns()
-                                                    .get(column)
-                                                    .name())) + ")",
+                                    kept.isEmpty()
+                                            ? ""
+                                            : "("
+                                                    + joinColumns(
+                                                            kept,
+                                                            column -> Identifiers.quote(altered.columns()
+                                                                    .get(column)
+                                                                    .name()))
+                                                    + ")",
                                     joinColumns(kept, column -> "c" + column),
                                     copyName));
                 })

@@ -41,7 +41,8 @@ final class DeferredSubqueries {
         Expression rowCount = analysis.getFactory().createCall("cardinality", List.of(values));
         return new Expression.Case(
                 List.of(analysis.getFactory().createCall("lockstep.require_single_row", List.of(rowCount))),
-                List.of(analysis.getFactory().createOperator("[]", values, new Expression.Literal(1L, SqlType.INTEGER))),
+                List.of(analysis.getFactory()
+                        .createOperator("[]", values, new Expression.Literal(1L, SqlType.INTEGER))),
                 new Expression.Literal(null, subquery.type()),
                 subquery.type());
     }

@@ -105,8 +105,12 @@ final class InsertBinder {
         // The source also evaluates the subqueries of the other clauses: once, and at its own snapshot.
         ParameterHoister hoister =
                 new ParameterHoister(analysis, parameterCount + source.types().size());
-        OnConflict conflictAction = onConflict == null ? null : onConflict.mapExpressions(expression -> hoister.hoistSubqueries(expression, /* mayBeSkipped= */ true));
-        List<Expression> outputs = Plans.mapAll(returning, output -> hoister.hoistSubqueries(output, /* mayBeSkipped= */ false));
+        OnConflict conflictAction = onConflict == null
+                ? null
+                : onConflict.mapExpressions(
+                        expression -> hoister.hoistSubqueries(expression, /* mayBeSkipped= */ true));
+        List<Expression> outputs =
+                Plans.mapAll(returning, output -> hoister.hoistSubqueries(output, /* mayBeSkipped= */ false));
         Plan extendedSource = appendColumns(source, hoister.getHoistedExpressions());
         return createWrite(
                 row,

@@ -122,7 +122,10 @@ final class ModificationBinder {
                 && assignments.stream()
                         .noneMatch(assignment -> table.primaryKey().contains(assignment.column()));
         return Stream.concat(Stream.of(where), assignments.stream().map(WritePlan.Assignment::value))
-                .anyMatch(changesOneRowInPlace ? ParameterHoister::hasGatewayBranch : ParameterHoister::hasChangingBranch);
+                .anyMatch(
+                        changesOneRowInPlace
+                                ? ParameterHoister::hasGatewayBranch
+                                : ParameterHoister::hasChangingBranch);
     }
 
     /** Returns whether a conjunct of WHERE equates {@code column} with one value for all rows. */
@@ -189,8 +192,8 @@ final class ModificationBinder {
     }
 
     private Command.Write planPerRow(ShardKeyFilter filter) {
-        ParameterHoister hoister = new ParameterHoister(analysis, 
-                analysis.getParameterTypes().size(), table.columns().size(), selectsBranchesOnGateway());
+        ParameterHoister hoister = new ParameterHoister(
+                analysis, analysis.getParameterTypes().size(), table.columns().size(), selectsBranchesOnGateway());
         List<Expression> key = table.primaryKey().stream()
                 .map(Plans.getColumnReferences(input)::get)
                 .map(hoister::addParameter)

@@ -149,7 +149,8 @@ final class ParameterHoister {
     }
 
     private static boolean hasDeferredSubquery(Expression expression) {
-        return !Expressions.isVolatile(expression) && Expressions.anyMatch(expression, DeferredSubqueries::needsDeferral);
+        return !Expressions.isVolatile(expression)
+                && Expressions.anyMatch(expression, DeferredSubqueries::needsDeferral);
     }
 
     List<Expression> hoistAll(List<Expression> expressions) {
@@ -163,7 +164,9 @@ final class ParameterHoister {
                 throw createWrittenRowError();
             }
         }
-        return outputs.stream().map(output -> hoist(output, /* includesConditionals= */ false, /* mayBeSkipped= */ false)).toList();
+        return outputs.stream()
+                .map(output -> hoist(output, /* includesConditionals= */ false, /* mayBeSkipped= */ false))
+                .toList();
     }
 
     Expression addParameter(Expression value) {

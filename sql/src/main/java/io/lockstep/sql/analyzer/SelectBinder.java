@@ -49,7 +49,8 @@ final class SelectBinder {
                 Plans.addFilter(input, Expressions.splitConjuncts(where)),
                 WindowBinder.resolveAll(select.windows()));
         terms = new TermBinder(analysis, scope, "SELECT", derivedColumns);
-        if (select.from() == null && scope.fields().isEmpty()
+        if (select.from() == null
+                && scope.fields().isEmpty()
                 && select.items().stream()
                         .anyMatch(item -> item.term() instanceof Term.Star star && star.qualifier() == null)) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");

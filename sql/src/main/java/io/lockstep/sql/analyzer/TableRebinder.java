@@ -111,8 +111,10 @@ final class TableRebinder {
 
     /** Returns whether {@link #widenCheck} could make {@code check} false for a stored row. */
     static boolean dependsOnIntegerWidth(CheckConstraint check) {
-        return Expressions.anyMatch(check.condition(), node -> node instanceof Expression.Call call
-                && Stream.of("<<(", ">>(", "to_hex(").anyMatch(call.function()::startsWith));
+        return Expressions.anyMatch(
+                check.condition(),
+                node -> node instanceof Expression.Call call
+                        && Stream.of("<<(", ">>(", "to_hex(").anyMatch(call.function()::startsWith));
     }
 
     /** Binds with the column types that {@code stored} has, since a wider one can select other casts and operators. */

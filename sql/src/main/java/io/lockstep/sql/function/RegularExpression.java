@@ -73,8 +73,8 @@ final class RegularExpression {
                 && source.revision() >= ScalarFunction.UNICODE_CASE_REVISION
                 && pattern.groupCount() > 0
                 && RegexSyntax.exceedsMaxDepth(translation.getTokens())) {
-            throw SqlException.unsupported(
-                    "extracting or replacing with a regular expression that has over " + RegexSyntax.MAX_DEPTH + " levels of parentheses");
+            throw SqlException.unsupported("extracting or replacing with a regular expression that has over "
+                    + RegexSyntax.MAX_DEPTH + " levels of parentheses");
         }
         groups = source.splitsGroups() && !translation.hasReluctantPart()
                 ? RegexGroups.tryCreate(translation.getTokens(), pattern.groupCount())

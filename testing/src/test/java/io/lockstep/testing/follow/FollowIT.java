@@ -177,7 +177,8 @@ final class FollowIT extends FollowTestBase {
 
     @Test
     void keepsItsCopyWhenVacuumStoresTheDefaultOfANewColumn() throws Exception {
-        executeInSource("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1); ALTER TABLE t ADD v int DEFAULT 5");
+        executeInSource(
+                "CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1); ALTER TABLE t ADD v int DEFAULT 5");
         startFollower();
 
         executeInSource("VACUUM FULL t", "INSERT INTO t VALUES (2)");
@@ -309,7 +310,8 @@ final class FollowIT extends FollowTestBase {
             Future<?> commit;
             try {
                 commit = executor.submit(() -> {
-                    executeInSource("BEGIN; ALTER TABLE t ALTER v TYPE bigint USING v * 100; INSERT INTO u VALUES (1); COMMIT");
+                    executeInSource(
+                            "BEGIN; ALTER TABLE t ALTER v TYPE bigint USING v * 100; INSERT INTO u VALUES (1); COMMIT");
                     return null;
                 });
                 waitUntil(() -> readFollowerLog().contains("is not visible in the source")
