@@ -1,5 +1,6 @@
 package io.lockstep.projector.operator;
 
+import io.lockstep.projector.state.BufferedMultiset;
 import com.google.common.primitives.Ints;
 import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
@@ -8,7 +9,6 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.storage.PackedRow;
 import io.lockstep.storage.RowCodec;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,11 @@ public final class GroupTagOperator extends Operator {
     private final Plan.TagLargeGroups node;
     private final int tagColumn;
     private final KeyEncoder keyEncoder;
-    private final SortedMultiset rows;
+    private final BufferedMultiset rows;
+
+    /** The rows of the selected group, during its rewrite. */
+    private final SortedMultiset sortedRows;
+
     private final ByteWriter buffer = new ByteWriter();
     private final ByteWriter requestedKey = new ByteWriter();
     private final RowBuffer output;
@@ -52,10 +56,11 @@ public final class GroupTagOperator extends Operator {
         this.node = node;
         tagColumn = node.types().size() - 1;
         keyEncoder = KeyEncoder.ofColumns(Ints.toArray(node.groupColumns()));
-        rows = new SortedMultiset(state);
+        rows = new BufferedMultiset(state);
+        sortedRows = rows.getTree();
         output = new RowBuffer(context);
         summary = new RowBuffer(context);
-        this.input = new ReadAheadOperator(context, input, List.of(rows.table()), this::requestState);
+        this.input = new ReadAheadOperator(context, input, rows.listTables(), this::requestState);
     }
 
     @Override
@@ -113,7 +118,8 @@ public final class GroupTagOperator extends Operator {
     }
 
     private @Nullable PollResult startRewrite() {
-        phase = rows.seekFirst() ? Phase.RETRACT_ROW : Phase.READ_INPUT;
+        rows.flushChanges();
+        phase = sortedRows.seekFirst() ? Phase.RETRACT_ROW : Phase.READ_INPUT;
         return node.addsSummary() ? emit(summary.row(), isLarge ? -1 : 1) : null;
     }
 
@@ -123,13 +129,13 @@ public final class GroupTagOperator extends Operator {
             return pause(PollResult.PENDING);
         }
         phase = Phase.INSERT_ROW;
-        return emit(buildStoredRow(isLarge), -rows.getWeight());
+        return emit(buildStoredRow(isLarge), -sortedRows.getWeight());
     }
 
     private PollResult insertRow() {
         PackedRow row = buildStoredRow(!isLarge);
-        long weight = rows.getWeight();
-        phase = rows.seekNext() ? Phase.RETRACT_ROW : Phase.READ_INPUT;
+        long weight = sortedRows.getWeight();
+        phase = sortedRows.seekNext() ? Phase.RETRACT_ROW : Phase.READ_INPUT;
         return emit(row, weight);
     }
 
@@ -138,7 +144,7 @@ public final class GroupTagOperator extends Operator {
             requestedKey.reset();
             keyEncoder.writeKey(requestedKey, row);
             copyWithoutTag(row, buffer);
-            rows.requestElement(requestedKey, buffer, loader);
+            rows.requestAddition(requestedKey, buffer, loader);
             buffer.reset();
         }
     }
@@ -175,7 +181,7 @@ public final class GroupTagOperator extends Operator {
 
     private PackedRow buildStoredRow(boolean hasLargeTag) {
         ByteWriter fields = output.startRow();
-        rows.copyElement(fields);
+        sortedRows.copyElement(fields);
         context.countBytes(fields.size());
         RowCodec.writeLong(fields, hasLargeTag ? node.largeTag() : node.countedTag());
         return output.finishRow();
