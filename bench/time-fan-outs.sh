@@ -22,18 +22,31 @@ while read -r name max_key query; do
   scripts+=(--file "$directory/$name@$RATE" --file "$directory/$name-changed@$CHANGES")
 done < <(sed -n 's/^-- page: //p' "$file")
 
+# Prints the latencies of the logged transactions that satisfy $2, an awk condition on the index of their script.
+print_latencies() {
+  awk "{ script = \$4 } $2 { print \$3 }" "$directory"/log* | sort -n |
+    awk -v name="$1" '{ latencies[NR] = $1 / 1000 }
+      END {
+        if (NR) printf "%s: n %d, p50 %.1f, p99 %.1f, max %.1f ms\n", name, NR, latencies[int(NR / 2) + 1],
+          latencies[int(NR * 0.99) + 1], latencies[NR]
+      }'
+}
+
 case $action in
 create)
   psql "$url" --quiet --set ON_ERROR_STOP=1 --file "$file"
   ;;
 run)
   # The latency counts from the scheduled start, so it includes the wait for a connection.
-  "${pgbench[@]}" --rate "$((RATE + CHANGES))" "${scripts[@]}" --log --log-prefix "$directory/log" >/dev/null
+  status=0
+  "${pgbench[@]}" --rate "$((RATE + CHANGES))" "${scripts[@]}" --log --log-prefix "$directory/log" >/dev/null || status=$?
   for index in "${!names[@]}"; do
-    cat "$directory"/log* | awk -v script="$index" '$4 == script { print $3 }' | sort -n |
-      awk -v name="${names[index]}" '{ latencies[NR] = $1 / 1000 }
-        END { if (NR) printf "%s: n %d, p50 %.1f, p99 %.1f ms\n", name, NR, latencies[int(NR / 2) + 1], latencies[int(NR * 0.99) + 1] }'
+    print_latencies "${names[index]}" "script == $index"
   done
+  # One page has too few reads after a change for a 99th percentile.
+  print_latencies "all pages" "script % 2 == 0"
+  print_latencies "all pages after a change" "script % 2 == 1"
+  exit "$status"
   ;;
 saturate)
   for ((index = 0; index < ${#names[@]}; index += 2)); do

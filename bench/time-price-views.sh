@@ -5,6 +5,7 @@
 #   pool      runs time-fan-outs.sh during the mix
 #   bulk      reprices 100,000 products in one statement during the mix
 #   reprice   times three repricings of the best seller, each until the sorted view shows it
+#   burst     times ten repricings of the best seller together, until the sorted view shows the last
 #   reads     reads each page alone, as fast as possible
 #   saturate  runs the mix in a closed loop
 #   create:NAME, run:NAME  pass bench/fan-outs/NAME.sql to time-fan-outs.sh, without the mix
@@ -37,6 +38,13 @@ run_mix() {
     --read-batch-ms 1 --warmup "$WARMUP" --duration "$DURATION" --skip-verify "$@"
 }
 
+# A scenario must not measure the backlog of a restart or of the previous scenario.
+wait_for_views() {
+  local reads
+  readarray -t reads < <(run_sql "SELECT format('SELECT FROM %I LIMIT 1', matviewname) FROM pg_matviews")
+  run_sql "SET lockstep.wait_timeout = '5min'" "SET lockstep.read_consistency = 'latest'" "${reads[@]}" >/dev/null
+}
+
 load_data() {
   local option=
   [[ -z $JOIN_STRATEGY ]] || option=" WITH (join_strategy = '$JOIN_STRATEGY')"
@@ -54,24 +62,31 @@ trap '"$lockstep" cluster stop --data-dir "$data" >/dev/null' EXIT
 LOCKSTEP_URL=$(<"$data/url")
 export LOCKSTEP_URL
 
+# A run with errors does not prevent the later ones.
+status=0
 for scenario in "$@"; do
+  wait_for_views
   echo "== $scenario"
   case $scenario in
   load) load_data ;;
   pool)
     run_mix --rate "$MIX_RATE" &
-    run_pages "$WARMUP" run >/dev/null
-    run_pages "$DURATION" run
-    wait $!
+    run_pages "$WARMUP" run >/dev/null || status=1
+    run_pages "$DURATION" run || status=1
+    wait $! || status=1
     ;;
   bulk)
     run_mix --rate "$MIX_RATE" &
     sleep $((WARMUP + 4))
     time_sql statement "$reprice BETWEEN 2 AND 100001"
     time_sql "then the sorted view" "SET lockstep.read_consistency = 'latest'" "$read_sorted_page"
-    wait $!
+    wait $! || status=1
     ;;
   reprice) for _ in 1 2 3; do time_sql "repricing and read" "$reprice = 1" "$read_sorted_page"; done ;;
+  burst)
+    readarray -t burst < <(for _ in {1..10}; do printf '%s\n' "$reprice = 1" "SELECT pg_sleep(0.1)"; done)
+    time_sql "ten repricings in a second, and a read" "${burst[@]}" "$read_sorted_page"
+    ;;
   reads) run_pages 2 saturate ;;
   saturate) run_mix ;;
   create:* | run:*) run_pages "$DURATION" "${scenario%:*}" "${scenario#*:}" ;;
@@ -79,4 +94,5 @@ for scenario in "$@"; do
   esac
 done
 # Without a checkpoint, the next call would compute the large change again while it measures.
-[[ $scenario != bulk && $scenario != reprice ]] || sleep 45
+[[ ! $scenario =~ ^(bulk|reprice|burst)$ ]] || sleep 45
+exit "$status"
