@@ -1,7 +1,7 @@
 package io.lockstep.projector.operator;
 
-import io.lockstep.projector.state.BufferedMultiset;
 import com.google.common.primitives.Ints;
+import io.lockstep.projector.state.BufferedMultiset;
 import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StateLoader;

@@ -1,8 +1,8 @@
 package io.lockstep.projector.state;
 
-import java.util.List;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
+import java.util.List;
 
 /**
  * A {@link SortedMultiset} for elements that are often added and seldom read. Each key has a small header record with its

@@ -27,7 +27,8 @@ class BufferedMultisetTest {
     private final RandomGenerator random = node.start().loop(0).random();
     private final StateStore store = node.stateStores().open("state");
     private final CacheBudget budget = new CacheBudget(CACHE_BYTES, 1);
-    private final StateCache cache = new StateCache(store, budget, node.process().loop(0));
+    private final StateCache cache =
+            new StateCache(store, budget, node.process().loop(0));
     private final StageState state = new StageState(cache, new byte[] {1}, false);
     private final BufferedMultiset multiset = new BufferedMultiset(state);
 
