@@ -16,11 +16,7 @@ trap 'rm -rf "$work_directory"' EXIT
 
 run_sql() { PGOPTIONS='-c lockstep.atomicity=per_key -c client_min_messages=error' psql -XAtq -v ON_ERROR_STOP=1 "$url" "$@"; }
 
-# Counts child processes too, since PostgreSQL forks one per connection.
-read_cpu_ticks() {
-  for pid in ${server_pids//,/ } $(pgrep -P "$server_pids"); do cat "/proc/$pid/stat" 2>/dev/null || true; done |
-    awk '{ ticks += $14 + $15 + $16 + $17 } END { print ticks }'
-}
+read_cpu_ticks() { "$root/bench/read-cpu-ticks.sh" "$server_pids"; }
 
 # measure NAME COMMAND...: the command prints its number of operations.
 measure() {

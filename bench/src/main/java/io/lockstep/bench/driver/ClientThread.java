@@ -8,6 +8,7 @@ import io.lockstep.bench.data.Scale;
 import io.lockstep.bench.driver.Request.Outcome;
 import io.lockstep.bench.report.Measure;
 import io.lockstep.bench.report.Recording;
+import io.lockstep.bench.report.Report;
 import io.lockstep.bench.workload.Operation;
 import io.lockstep.bench.workload.OperationMix;
 import io.lockstep.bench.workload.ReadBack;
@@ -15,6 +16,7 @@ import io.lockstep.bench.workload.Write;
 import io.lockstep.client.DatabaseUrl;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.ArrayDeque;
@@ -23,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -59,6 +62,7 @@ final class ClientThread implements Closeable {
     private long nextReadBatchNanos = System.nanoTime();
     private long nextTimeoutCheckNanos = System.nanoTime();
     private long pendingCount;
+    private volatile long endNanos;
 
     ClientThread(DatabaseUrl url, @Nullable RouteTracker tracker, Scale scale, RunOptions options, int clientIndex)
             throws IOException {
@@ -103,11 +107,29 @@ final class ClientThread implements Closeable {
     }
 
     /** Sends {@code rate} operations per second, or as many as possible if it is 0, and measures from a given time. */
-    Recording run(double rate, long startNanos, int durationSeconds) throws IOException {
+    Recording run(double rate, long startNanos, int durationSeconds) {
+        try {
+            return sendOperations(rate, startNanos, durationSeconds);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Ends the current run early. Thread-safe. */
+    void stopRun() {
+        endNanos = System.nanoTime();
+    }
+
+    /** Returns what the current run has recorded in a window so far. Never completes if the run has ended. Thread-safe. */
+    CompletableFuture<Report.Window> summarizeWindow(int index) {
+        return CompletableFuture.supplyAsync(() -> recording.summarizeWindow(index), context.tasks()::add);
+    }
+
+    private Recording sendOperations(double rate, long startNanos, int durationSeconds) throws IOException {
         recording = new Recording(durationSeconds, options.windowSeconds);
         measurementStartNanos = startNanos;
         nextRepricingNanos = startNanos + FIRST_REPRICING_NANOS;
-        long endNanos = startNanos + SECONDS.toNanos(durationSeconds);
+        endNanos = startNanos + SECONDS.toNanos(durationSeconds);
         long nextArrivalNanos = System.nanoTime();
         for (long now = nextArrivalNanos; now < endNanos; now = System.nanoTime()) {
             if (rate == 0) {

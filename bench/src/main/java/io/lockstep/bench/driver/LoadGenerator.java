@@ -1,5 +1,6 @@
 package io.lockstep.bench.driver;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.bench.data.Scale;
@@ -15,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,6 +31,9 @@ public final class LoadGenerator implements Closeable {
 
     private static final int SEARCH_WARMUP_SECONDS = 2;
     private static final int SATURATION_SECONDS = 10;
+
+    /** The search checks a window this long after its end, so that it includes the late responses. */
+    private static final int RESPONSE_DELAY_SECONDS = 1;
 
     private final RunOptions options;
     private final @Nullable RouteTracker routes;
@@ -55,24 +60,25 @@ public final class LoadGenerator implements Closeable {
         return runAtRate(options.rate, options.warmupSeconds, options.durationSeconds);
     }
 
-    /** Saturates the server, then lowers an open-loop rate until the limits hold. Returns the last run. */
-    public Recording findCapacity(Limits limits) throws InterruptedException, ExecutionException {
-        Recording recording = runAtRate(0, options.warmupSeconds, SATURATION_SECONDS);
-        Report report = recording.toReport();
+    /** Saturates the server, then lowers an open-loop rate until the limits hold for the whole duration. Reports the last run. */
+    public Report findCapacity(Limits limits) throws InterruptedException, ExecutionException {
+        Report report = runAtRate(0, options.warmupSeconds, SATURATION_SECONDS).toReport();
         double saturatedRate = report.readsPerSecond() + report.writesPerSecond();
         System.out.printf(Locale.ROOT, "saturated: %.0f reads/s%n", report.readsPerSecond());
         for (int step = 0; step < SEARCH_FRACTIONS.length && report.violationCount() == 0; step++) {
-            recording =
-                    runAtRate(saturatedRate * SEARCH_FRACTIONS[step], SEARCH_WARMUP_SECONDS, options.durationSeconds);
-            report = recording.toReport();
+            report = runWithinLimits(saturatedRate * SEARCH_FRACTIONS[step], limits);
             List<String> exceeded = limits.listExceeded(report);
-            if (exceeded.isEmpty()) {
+            if (exceeded.isEmpty() && report.durationSeconds() == options.durationSeconds) {
                 break;
             }
             System.out.printf(
-                    Locale.ROOT, "at %.0f reads/s: %s%n", report.readsPerSecond(), String.join("; ", exceeded));
+                    Locale.ROOT,
+                    "at %.0f reads/s, after %d s: %s%n",
+                    report.readsPerSecond(),
+                    report.durationSeconds(),
+                    String.join("; ", exceeded));
         }
-        return recording;
+        return report;
     }
 
     @Override
@@ -88,13 +94,44 @@ public final class LoadGenerator implements Closeable {
 
     private Recording runAtRate(double rate, int warmupSeconds, int durationSeconds)
             throws InterruptedException, ExecutionException {
-        long startNanos = System.nanoTime() + SECONDS.toNanos(warmupSeconds);
-        Recording total = new Recording(durationSeconds, options.windowSeconds);
-        for (Future<Recording> part : clients.stream()
-                .map(client -> executor.submit(() -> client.run(rate / clients.size(), startNanos, durationSeconds)))
-                .toList()) {
-            total.add(part.get().toReport());
+        return startRun(rate, System.nanoTime() + SECONDS.toNanos(warmupSeconds), durationSeconds)
+                .get();
+    }
+
+    /** Stops as soon as the windows so far exceed a limit together, and then reports only those. */
+    private Report runWithinLimits(double rate, Limits limits) throws InterruptedException, ExecutionException {
+        long startNanos = System.nanoTime() + SECONDS.toNanos(SEARCH_WARMUP_SECONDS);
+        CompletableFuture<Recording> run = startRun(rate, startNanos, options.durationSeconds);
+        Recording finishedWindows = new Recording(options.durationSeconds, options.windowSeconds);
+        for (int index = 0; index + 1 < Math.ceilDiv(options.durationSeconds, options.windowSeconds); index++) {
+            long checkSeconds = (index + 1L) * options.windowSeconds + RESPONSE_DELAY_SECONDS;
+            NANOSECONDS.sleep(startNanos + SECONDS.toNanos(checkSeconds) - System.nanoTime());
+            for (ClientThread client : clients) {
+                if (!(CompletableFuture.anyOf(client.summarizeWindow(index), run).get() instanceof Report.Window window)) {
+                    return run.get().toReport();
+                }
+                finishedWindows.addWindow(index, window);
+            }
+            if (!limits.listExceeded(finishedWindows.toReport(index + 1)).isEmpty()) {
+                clients.forEach(ClientThread::stopRun);
+                return run.get().toReport(index + 1);
+            }
         }
-        return total;
+        return run.get().toReport();
+    }
+
+    private CompletableFuture<Recording> startRun(double rate, long startNanos, int durationSeconds) {
+        CompletableFuture<Recording> run =
+                CompletableFuture.completedFuture(new Recording(durationSeconds, options.windowSeconds));
+        for (ClientThread client : clients) {
+            run = run.thenCombine(
+                    CompletableFuture.supplyAsync(
+                            () -> client.run(rate / clients.size(), startNanos, durationSeconds), executor),
+                    (total, part) -> {
+                        total.add(part.toReport());
+                        return total;
+                    });
+        }
+        return run;
     }
 }

@@ -62,7 +62,7 @@ public final class Recording {
                 report.durationSeconds() == durationSeconds && report.windowSeconds() == windowSeconds,
                 "the reports differ in --duration or --window");
         for (int i = 0; i < windows.size(); i++) {
-            windows.get(i).add(report.windows().get(i));
+            addWindow(i, report.windows().get(i));
         }
         errorExamples.putAll(report.errorExamples());
         violationCount += report.violationCount();
@@ -71,16 +71,29 @@ public final class Recording {
                 .forEach(violations::add);
     }
 
+    public void addWindow(int index, Report.Window window) {
+        windows.get(index).add(window);
+    }
+
+    public Report.Window summarizeWindow(int index) {
+        return windows.get(index).summarize(Math.min(windowSeconds, durationSeconds - index * windowSeconds));
+    }
+
     public Report toReport() {
-        List<Report.Window> summaries = IntStream.range(0, windows.size())
-                .mapToObj(i -> windows.get(i).summarize(Math.min(windowSeconds, durationSeconds - i * windowSeconds)))
-                .toList();
+        return toReport(windows.size());
+    }
+
+    /** Reports the first {@code windowCount} windows, and the violations of all. */
+    public Report toReport(int windowCount) {
+        List<Report.Window> summaries =
+                IntStream.range(0, windowCount).mapToObj(this::summarizeWindow).toList();
+        int reportedSeconds = Math.min(durationSeconds, windowCount * windowSeconds);
         Counts total = new Counts();
         summaries.forEach(total::add);
         return new Report(
-                durationSeconds,
+                reportedSeconds,
                 windowSeconds,
-                total.summarize(durationSeconds),
+                total.summarize(reportedSeconds),
                 summaries,
                 errorExamples,
                 violationCount,
