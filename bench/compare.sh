@@ -96,10 +96,11 @@ run_mix() {
 
 # measure_saturation NAME [CLIENT_OPTION...]: the CPU time per read includes that of the writes.
 measure_saturation() {
-  run_mix --warmup 4 --duration "$DURATION" --skip-verify "${@:2}" >"$data/report" &
-  local client_pid=$! core_count
-  sleep 7
-  core_count=$(measure_cores $((DURATION - 4)))
+  local start_time=$((EPOCHSECONDS + 3)) client_pid core_count
+  run_mix --start-at "$start_time" --warmup 4 --duration "$DURATION" --skip-verify "${@:2}" >"$data/report" &
+  client_pid=$!
+  sleep $((start_time + 4 - EPOCHSECONDS))
+  core_count=$(measure_cores $((DURATION - 1)))
   wait "$client_pid"
   awk -v name="$1" -v cores="$core_count" '/writes\/s/ {
     printf "== %s: %s; %.2f cores, %.1f us per read\n", name, $0, cores, cores * 1e6 / $1 }' "$data/report"
