@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Measures Lockstep, PostgreSQL and Valkey in turn on the same cores. docs/performance.md describes the method.
-# Usage: [VARIABLE=value ...] bench/compare.sh OUTPUT_DIRECTORY [pgbench] [mixes] [valkey] [capacity] [soak] [restart]
+# Usage: [VARIABLE=value ...] bench/compare.sh OUTPUT_DIRECTORY [mixes] [valkey] [pgbench] [capacity] [soak] [restart]
 set -euo pipefail
 
 : "${SERVER_CPUS:=0,1,2,3,4,5}" "${CLIENT_CPUS:=8-$(($(nproc) - 1))}" "${CUSTOMERS:=200000}" "${BEST_SELLER_ORDERS:=3000000}"
-: "${ROUNDS:=3}" "${WARMUP:=45}" "${DURATION:=20}" "${NODE_MEMORY:=24g}" "${PORT:=6400}" "${POSTGRES_BIN:=$(pg_config --bindir)}"
+: "${ROUNDS:=3}" "${WARMUP:=60}" "${DURATION:=20}" "${NODE_MEMORY:=24g}" "${PORT:=6400}" "${POSTGRES_BIN:=$(pg_config --bindir)}"
 # A capacity counts once it has held for HOLD seconds. The soak sends SOAK_RATE operations per second.
 : "${HOLD:=300}" "${CLIENT_THREADS:=8}" "${SOAK_MINUTES:=120}" "${SOAK_RATE:=200000}"
 # PostgreSQL is sometimes faster without the batching of reads, so its capacity is measured both ways and the better counts.
@@ -18,9 +18,9 @@ root=$(dirname "$(dirname "$(readlink -f "$0")")")
 lockstep=$root/bin/lockstep
 output=${1:?give an output directory}
 shift
-suites=${*:-pgbench mixes valkey capacity restart}
+suites=${*:-mixes valkey pgbench capacity restart}
 for suite in $suites; do
-  [[ $suite =~ ^(pgbench|mixes|valkey|capacity|soak|restart)$ ]] || { echo "unknown suite: $suite" >&2 && exit 2; }
+  [[ $suite =~ ^(mixes|valkey|pgbench|capacity|soak|restart)$ ]] || { echo "unknown suite: $suite" >&2 && exit 2; }
 done
 data=$(mktemp -d)
 running_system=
@@ -115,6 +115,7 @@ measure_mixes() {
 measure_capacity() {
   local batch_millis=1 millis
   [[ $running_system != postgres ]] || batch_millis=$POSTGRES_BATCH_MILLIS
+  measure_saturation saturated
   for millis in $batch_millis; do
     echo "== capacity, reads batched for $millis ms"
     run_mix --find-capacity --warmup 5 --duration "$HOLD" --read-batch-ms "$millis" \
@@ -201,7 +202,6 @@ measure_system() {
   else
     run_client "$lockstep" bench load --customers "$CUSTOMERS" --best-seller-orders "$BEST_SELLER_ORDERS" --seed $(($$ + $2))
     run_mix --warmup 0 --duration "$WARMUP" --skip-verify >/dev/null
-    measure_saturation saturated
     for suite in $suites; do "measure_$suite" "$2"; done
   fi
   stop_server

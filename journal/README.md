@@ -135,7 +135,8 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Where the time goes](design/time-table.md)
 - [Three nodes: what the new checks cost, and why a rate stops holding](design/three-node-capacity.md)
 - [Tail latency, and where the CPU goes](design/tail-latency.md)
-- [A node's first minutes](design/warm-up.md)
+- [A node's first minutes](design/warm-up.md): its choice of inlining is **superseded** by [the next entry](design/inlining.md)
+- [The JVM's default inlining, and what is left in the profile](design/inlining.md)
 - [What the correctness fixes cost the main job](design/cost-of-the-fixes.md)
 
 ### Testing and reviews

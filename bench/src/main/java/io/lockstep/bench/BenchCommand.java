@@ -105,7 +105,9 @@ public final class BenchCommand {
                             description = "As loaded. Default: 3 for every 4 of --customers, or else count them.")
                     @Nullable
                     Long productCount,
-            @Option(names = "--find-capacity", description = "Search for the highest rate at which the limits hold for --duration.")
+            @Option(
+                            names = "--find-capacity",
+                            description = "Search for the highest rate at which the limits hold for --duration.")
                     boolean findsCapacity,
             @Option(names = "--skip-verify", description = "Do not verify the views; one process of a run is enough.")
                     boolean skipsVerify)
@@ -116,7 +118,9 @@ public final class BenchCommand {
         int exitCode;
         try (LoadGenerator generator = new LoadGenerator(url, scale, options)) {
             exitCode = publishReport(
-                    (findsCapacity ? generator.findCapacity(output.createLimits(readConsistency)) : generator.run().toReport())
+                    (findsCapacity
+                                    ? generator.findCapacity(output.createLimits(readConsistency))
+                                    : generator.run().toReport())
                             .withReadConsistency(readConsistency),
                     output);
         }

@@ -107,7 +107,9 @@ public final class LoadGenerator implements Closeable {
             long checkSeconds = (index + 1L) * options.windowSeconds + RESPONSE_DELAY_SECONDS;
             NANOSECONDS.sleep(startNanos + SECONDS.toNanos(checkSeconds) - System.nanoTime());
             for (ClientThread client : clients) {
-                if (!(CompletableFuture.anyOf(client.summarizeWindow(index), run).get() instanceof Report.Window window)) {
+                if (!(CompletableFuture.anyOf(client.summarizeWindow(index), run)
+                                .get()
+                        instanceof Report.Window window)) {
                     return run.get().toReport();
                 }
                 finishedWindows.addWindow(index, window);

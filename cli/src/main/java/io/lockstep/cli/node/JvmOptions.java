@@ -14,11 +14,11 @@ final class JvmOptions {
             "--sun-misc-unsafe-memory-access=allow",
             "-Dio.netty.leakDetection.level=disabled");
 
-    /** On so few cores the compiler takes its time from the event loops, and has only one optimizing thread. */
-    private static final int MAX_SMALL_NODE_LOOP_COUNT = 3;
-
-    /** Halves the compiler's work after a start, for up to 2% of the loops' speed. See journal/design/warm-up.md. */
-    private static final List<String> SMALL_NODE_INLINING =
+    /**
+     * Halves the compiler's work after a start, which on one core takes minutes from the event loop, but costs the loop about a
+     * tenth of its speed afterwards. See journal/design/inlining.md.
+     */
+    private static final List<String> SINGLE_CORE_INLINING =
             List.of("-XX:InlineSmallCode=500", "-XX:FreqInlineSize=100");
 
     private JvmOptions() {}
@@ -27,8 +27,8 @@ final class JvmOptions {
         List<String> options = new ArrayList<>(COMMON_OPTIONS);
         options.addAll(memory.toJvmOptions());
         options.add("-XX:ActiveProcessorCount=" + loopCount);
-        if (loopCount <= MAX_SMALL_NODE_LOOP_COUNT) {
-            options.addAll(SMALL_NODE_INLINING);
+        if (loopCount == 1) {
+            options.addAll(SINGLE_CORE_INLINING);
         }
         return options;
     }

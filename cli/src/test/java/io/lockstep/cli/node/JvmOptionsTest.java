@@ -11,11 +11,11 @@ class JvmOptionsTest {
     private final MemoryPlan memory = new MemoryPlan(8L << 30, List.of(Role.values()));
 
     @Test
-    void onlyASmallNodeLimitsInlining() {
-        assertThat(JvmOptions.listOptions(memory, 2))
-                .contains("-XX:ActiveProcessorCount=2")
+    void onlyASingleCoreNodeLimitsInlining() {
+        assertThat(JvmOptions.listOptions(memory, 1))
+                .contains("-XX:ActiveProcessorCount=1")
                 .anyMatch(option -> option.contains("Inline"));
-        assertThat(JvmOptions.listOptions(memory, 8))
+        assertThat(JvmOptions.listOptions(memory, 2))
                 .containsAll(memory.toJvmOptions())
                 .noneMatch(option -> option.contains("Inline"));
     }
