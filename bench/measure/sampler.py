@@ -38,6 +38,8 @@ def read_machine_counters() -> Counters:
     ]
     counters["disk.read_bytes"] = sum(int(fields[5]) for fields in disks) * SECTOR_BYTES
     counters["disk.written_bytes"] = sum(int(fields[9]) for fields in disks) * SECTOR_BYTES
+    tcp_names, tcp_values = (line.split() for line in read_lines("/proc/net/snmp") if line.startswith("Tcp:"))
+    counters["network.retransmissions"] = int(tcp_values[tcp_names.index("RetransSegs")])
     return counters | read_network_counters()
 
 

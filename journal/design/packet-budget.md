@@ -49,3 +49,8 @@ One lane halves what a write-only load can reach on a node of 8 to 15 cores, by 
 | Pinning the loops | Loops wait for a core while others idle, because this kernel packs threads. Pinned in alternate turns, they waited for 26 to 34 cores' worth of time against 29 to 41, and no latency changed beyond the noise |
 
 **Wrong guess.** Nodes 0, 1 and 2 were slow together, and so were 12, 13 and 14, so we took adjacent ids for one host. The stolen time of adjacent nodes was in fact not correlated. Where a quarter of the machines are slow, one trio in six has two of them.
+
+## The question for the next trial
+
+The defaults without spans have not run on 24 machines. Which of these brings the full load within the limits: fewer projector partitions, a longer cut interval, another congestion control, fewer event loops, or fewer client packets?
+One machine has neither the tunnels nor the stolen time, so this takes 24 servers with a small data set, and variants that alternate.
