@@ -50,7 +50,37 @@ One lane halves what a write-only load can reach on a node of 8 to 15 cores, by 
 
 **Wrong guess.** Nodes 0, 1 and 2 were slow together, and so were 12, 13 and 14, so we took adjacent ids for one host. The stolen time of adjacent nodes was in fact not correlated. Where a quarter of the machines are slow, one trio in six has two of them.
 
-## The question for the next trial
+## The trial without spans
 
-The defaults without spans have not run on 24 machines. Which of these brings the full load within the limits: fewer projector partitions, a longer cut interval, another congestion control, fewer event loops, or fewer client packets?
-One machine has neither the tunnels nor the stolen time, so this takes 24 servers with a small data set, and variants that alternate.
+The defaults without spans had not run on 24 machines. The question was which of these brings the full load within the limits: fewer projector partitions, a longer cut interval, another congestion control, pinned loops, or fewer client packets.
+One machine has neither the tunnels nor the stolen time, so it took 24 servers of eight cores and 32 generators, at 3d797816, with 3.75 million products and 28 to 90 million orders. The round trip was 1.5 ms, so the limits were 34 ms for pages and 49 for writes and token reads.
+
+**None of them does.** With the defaults, 2.015 million reads/s and the writes ran for two minutes without an error, but `SELECT 1` alone took 13 ms, and 62 at its p99. Each cell is the range over the last 5 s of turns of 10 s. Variants in one block alternated.
+Three generators that were starved in the second block are left out of it.
+
+| Full load; ms | Turns | Write p50 | Token read p50 | `SELECT 1` p50 | Frames/s, thousands | Packets/s, millions |
+| --- | --- | --- | --- | --- | --- | --- |
+| **8 projector partitions**, BBR | 3 | 37 to 44 | 95 to 116 | 11.8 to 12.8 | 170 to 172 | 1.33 to 1.36 |
+| CUBIC on all sockets of the nodes | 3 | 36 to 41 | 90 to 104 | 11.6 to 13.3 | 175 to 182 | 1.37 to 1.40 |
+| Pinned loops | 3 | 42 to 51 | 108 to 116 | 12.9 to 16.0 | 166 to 170 | 1.35 to 1.39 |
+| Both | 3 | 40 to 48 | 101 to 124 | 12.7 to 15.0 | 164 to 171 | 1.36 to 1.39 |
+| **4 projector partitions**, cuts every 6 ms | 2 | 33, 35 | 77, 88 | 10.2, 12.3 | 109, 113 | 1.17, 1.24 |
+| Cuts every 12 ms | 2 | 29, 36 | 70, 88 | 6.9, 9.2 | 94, 103 | 1.18, 1.19 |
+
+| Half of the load; ms | Write p50 | Token read p50 | Each exchange | Frames/s, thousands |
+| --- | --- | --- | --- | --- |
+| 8 projector partitions | 19, 19 | 49, 51 | 8.7, 9.1 | 233, 232 |
+| 4, cuts every 6 ms | 17, 20 | 39, 39 | 8.0, 8.4 | 139, 126 |
+| 4, cuts every 12 ms | 15, 17 | 38, 44 | 5.7, 6.7 | 117, 111 |
+
+The sums of frames and packets in the rows with 8 partitions lack one server, so they are about 5% too low.
+
+- **Four partitions are now the default on 24 nodes** ([the rule](partition-counts.md)). They take a fifth off the median token read and over a third off the frames, and did not improve its p99 at half of the load (80 against 79 ms).
+  A change of the count is a rebuild of three minutes, so the two counts ran one after the other and **did not alternate**; the second had more data and more stolen time. **The price is the load:** 28 million orders took 52 s instead of 34, in one run each.
+  We did not try two partitions, because the busiest loop of four already uses 50 to 63% of a core.
+- **The cut interval stays.** A cut every 12 ms gives back in `report` what it saves in the exchanges, and on a fast network it would add 3 ms to every token read.
+- **A third of the read packets** (two threads that collect for 10 ms, in one step of 30 s) left `SELECT 1` at 12 ms and raised the page p50 from 16 to 20. Writes make most of the clients' packets: a request, a response, and the client's delayed acknowledgement.
+- **Wrong guess:** BBR's pacing and its periods with a window of four packets. Fewer than 400 of 700,000 packets a second were retransmitted, and CUBIC changed nothing.
+
+Every packet passes two single threads outside the node, which used 81% and 67% of a core on one server. With four partitions, writes had a p99 of seconds: five machines had inherited the shards of slow ones, and led 9,000 to 11,000 writes/s each.
+We infer that the 1,056 connections to each were too few, and doubled them for the next run.

@@ -32,8 +32,8 @@ The settings alternated three times on one cluster, with 10 s of measurement eac
 The estimate omits the fixed costs of each exchange and each batch of forwarded reads, which dominate far below saturation. So **clusters of fewer than twelve nodes keep one partition.** Twelve is where the estimate breaks even;
 we have not compared the counts there, nor at saturation.
 
-**As many projector partitions, rounded down to a power of two.** That divides the 64 shards and every span evenly. The count is the parallelism of a build. Its price on one pair is a fixed cost per partition and cut,
-which made 8 partitions three times as expensive as one on a lightly loaded node.
+**One projector partition for six nodes, but at least four, rounded down to a power of two.** That divides the 64 shards evenly. The count is the parallelism of a build, and its price is the messages of each cut's exchanges.
+The first rule had one for three nodes. On 24 machines, [half as many](packet-budget.md#the-trial-without-spans) made token reads a fifth faster and a load take 54% longer. We chose by the traffic, which is the main job. Larger clusters follow by extrapolation.
 
 **A count changes only when it would double, or when its partitions no longer have two nodes each**, and only after a minute without a change of the nodes. Dead nodes count until they are removed: a failure must not start a rebuild of everything.
 

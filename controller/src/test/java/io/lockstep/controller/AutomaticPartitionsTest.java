@@ -23,7 +23,7 @@ class AutomaticPartitionsTest {
     private ControllerCluster cluster;
 
     @ParameterizedTest
-    @CsvSource({"3, 1, 1", "6, 1, 1", "11, 1, 1", "12, 4, 4", "17, 5, 4", "24, 8, 8"})
+    @CsvSource({"3, 1, 1", "6, 1, 1", "11, 1, 1", "12, 4, 4", "17, 5, 4", "24, 8, 4", "47, 15, 4", "48, 16, 8"})
     void countsFollowTheNodes(int nodeCount, int viewCount, int projectorCount) {
         startCluster(nodeCount, _ -> ControllerCluster.ALL_ROLES);
 

@@ -8,7 +8,13 @@ import java.util.List;
 
 /** Derives the automatic partition counts from the nodes. See journal/design/partition-counts.md. */
 public final class PartitionCounts {
-    private static final int NODES_PER_PARTITION = 3;
+    private static final int NODES_PER_VIEW_PARTITION = 3;
+
+    /** On 24 nodes, twice as many partitions loaded data faster, but sent 60% more frames and delayed token reads. */
+    private static final int NODES_PER_PROJECTOR_PARTITION = 6;
+
+    /** So few partitions exchange few messages, and fewer would slow down builds. */
+    private static final int MIN_PARTITIONED_PROJECTOR_COUNT = 4;
 
     /** On six nodes, two partitions took a third more CPU time than one, for forwarded reads and exchanges. */
     private static final int MIN_PARTITIONED_SERVER_COUNT = 12;
@@ -32,9 +38,11 @@ public final class PartitionCounts {
         List<ClusterNode> servers = listServers(metadata);
         int viewHostCount = countHosts(servers, Role.VIEW);
         int projectorHostCount = countHosts(servers, Role.PROJECTOR);
-        int viewCount = Math.clamp(viewHostCount / NODES_PER_PARTITION, 1, ClusterSettings.MAX_VIEW_PARTITIONS);
+        int viewCount = Math.clamp(viewHostCount / NODES_PER_VIEW_PARTITION, 1, ClusterSettings.MAX_VIEW_PARTITIONS);
         int projectorCount = Integer.highestOneBit(Math.clamp(
-                Math.min(servers.size() / NODES_PER_PARTITION, projectorHostCount / settings.projectorReplicas()),
+                Math.min(
+                        Math.max(MIN_PARTITIONED_PROJECTOR_COUNT, servers.size() / NODES_PER_PROJECTOR_PARTITION),
+                        projectorHostCount / settings.projectorReplicas()),
                 1,
                 Math.min(MAX_PROJECTOR_PARTITIONS, settings.shardCount())));
         if (servers.size() < MIN_PARTITIONED_SERVER_COUNT) {
