@@ -124,7 +124,7 @@ one statement for each shard key value. Everything behind such a transaction wai
 
 `FollowFaultIT` kills the follower, nodes and the source under numbered transfers, also during a new copy of a table, and fails when a planted bug commits inside a source transaction. `bench/check-follow.sh` does the same under the
 benchmark. In one run with 3,000 customers on four shared cores, it killed the follower and the source three times and each node once, then compared and cut over under load. All 28,247 reads of views and 312 of tables had equal totals of
-customers and orders, none failed with an SQL error, and both sides ended with the same rows. The Spree shop of Datadog's `storedog` (99 tables, 274,000 rows) was followed, compared and cut over with every definition. Django's contrib schema was
+customers and orders, none failed with an SQL error, and both sides ended with the same rows. A run at 8fb58e90, with the wait for visibility, gave the same in 23,104 and 212 reads. The Spree shop of Datadog's `storedog` (99 tables, 274,000 rows) was followed, compared and cut over with every definition. Django's contrib schema was
 followed and cut over from PostgreSQL 18 as a user without superuser rights, and from 15 with a cutover that was killed and repeated.
 
 ## What went wrong
