@@ -14,6 +14,7 @@ import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Namespace;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.plan.SessionCommand.SetConstraints;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +63,9 @@ public final class TransactionConstraints {
     private @Nullable Queue<Step> actions;
     private @Nullable Queue<Step> checks;
 
+    /** The checks that wait for {@link #runHeldChecks}, or null if none do. */
+    private @Nullable Queue<Step> heldChecks;
+
     TransactionConstraints(Session session) {
         this.session = session;
     }
@@ -77,11 +81,13 @@ public final class TransactionConstraints {
             return LoopFuture.DONE;
         }
         Queue<Step> actionQueue = new ArrayDeque<>(newActions);
-        Queue<Step> checkQueue = new ArrayDeque<>(newChecks);
+        boolean runsChecks = heldChecks == null;
+        Queue<Step> checkQueue = Objects.requireNonNullElseGet(heldChecks, ArrayDeque::new);
+        checkQueue.addAll(newChecks);
         actions = actionQueue;
         checks = checkQueue;
         return Futures.repeatWhile(
-                        () -> !actionQueue.isEmpty() || !checkQueue.isEmpty(),
+                        () -> !actionQueue.isEmpty() || (runsChecks && !checkQueue.isEmpty()),
                         () -> (actionQueue.isEmpty() ? checkQueue : actionQueue)
                                 .remove()
                                 .get())
@@ -89,7 +95,21 @@ public final class TransactionConstraints {
                     actions = null;
                     checks = null;
                 })
-                .thenCompose(_ -> checkPostponedKeys());
+                .thenCompose(_ -> runsChecks ? checkPostponedKeys() : LoopFuture.DONE);
+    }
+
+    /** Makes {@link #runSteps} run only actions until {@link #runHeldChecks}, for a statement that writes its rows in several batches. */
+    public void holdChecks() {
+        heldChecks = Objects.requireNonNullElseGet(heldChecks, ArrayDeque::new);
+    }
+
+    public LoopFuture<Void> runHeldChecks() {
+        if (heldChecks == null) {
+            return LoopFuture.DONE;
+        }
+        List<Step> steps = List.copyOf(heldChecks);
+        heldChecks = null;
+        return session.transaction().isolation().runUnrestricted(() -> runSteps(List.of(), steps));
     }
 
     public boolean isRunningSteps() {
@@ -182,7 +202,7 @@ public final class TransactionConstraints {
     }
 
     /** Runs SET CONSTRAINTS. */
-    public LoopFuture<Void> setModes(List<String> names, boolean isDeferred) {
+    public LoopFuture<Void> setModes(List<SetConstraints.Name> names, boolean isDeferred) {
         List<DeferredKey> keys = names.stream()
                 .flatMap(name -> findKeys(name, isDeferred).stream())
                 .toList();
@@ -209,12 +229,14 @@ public final class TransactionConstraints {
         State saved = state;
         return () -> {
             state = saved;
+            heldChecks = null;
             postponedKeys.clear();
         };
     }
 
     public void reset() {
         state = State.INITIAL;
+        heldChecks = null;
         fencedBytes = 0;
         if (reservedBytes > 0) {
             session.connection().memory().release(reservedBytes);
@@ -235,29 +257,35 @@ public final class TransactionConstraints {
                         () -> Futures.forEach(requireNonNull(checksBySelection.get(true)), check -> check.step.get()));
     }
 
-    private List<DeferredKey> findKeys(String name, boolean mustBeDeferrable) {
+    /** As in PostgreSQL, a name stands for the constraints of the first schema that has any with that name. */
+    private List<DeferredKey> findKeys(SetConstraints.Name name, boolean mustBeDeferrable) {
         Catalog catalog = session.transaction().getCatalog();
-        Namespace namespace = new Namespace(catalog, List.of());
+        Namespace namespace = new Namespace(catalog, session.getSearchPath());
+        if (name.schema() != null) {
+            namespace.checkSchema(name.schema());
+        }
+        Predicate<String> hasName = stored -> namespace.getLocalName(stored).equals(name.localName());
+        Map<String, List<Table>> tablesBySchema = catalog.tables().stream()
+                .filter(table -> table.listConstraintNames().stream().anyMatch(hasName))
+                .collect(Collectors.groupingBy(table -> namespace.getSchemaName(table.name())));
+        List<Table> tables = (name.schema() == null ? namespace.listSearchedSchemas() : List.of(name.schema()))
+                .stream()
+                .map(tablesBySchema::get)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow(() -> new SqlException(
+                        SqlState.UNDEFINED_OBJECT, "constraint \"" + name.localName() + "\" does not exist"));
         List<DeferredKey> keys = new ArrayList<>();
-        boolean exists = false;
-        for (Table table : catalog.tables()) {
-            exists |= table.listConstraintNames().stream()
-                    .map(namespace::getLocalName)
-                    .anyMatch(name::equals);
+        for (Table table : tables) {
             table.foreignKeys().stream()
-                    .filter(key -> key.isDeferrable()
-                            && namespace.getLocalName(key.name()).equals(name))
+                    .filter(key -> key.isDeferrable() && hasName.test(key.name()))
                     .forEach(key -> keys.add(new DeferredKey(table.id(), key.name())));
             table.localIndexes().stream()
-                    .filter(index -> index.isDeferrable()
-                            && namespace.getLocalName(index.name()).equals(name))
+                    .filter(index -> index.isDeferrable() && hasName.test(index.name()))
                     .forEach(index -> keys.add(createKey(index)));
         }
-        if (!exists) {
-            throw new SqlException(SqlState.UNDEFINED_OBJECT, "constraint \"" + name + "\" does not exist");
-        }
         if (keys.isEmpty() && mustBeDeferrable) {
-            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name + "\" is not deferrable");
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name.localName() + "\" is not deferrable");
         }
         return keys;
     }

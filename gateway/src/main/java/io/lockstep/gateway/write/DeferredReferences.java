@@ -31,7 +31,7 @@ final class DeferredReferences {
         return isDeferred;
     }
 
-    /** Precedes the insertion of moved rows of {@code child}, whose other keys a later action of the statement may update. */
+    /** Precedes a write of rows of {@code child} whose keys a later write or action of the statement may satisfy. */
     static void postponeKeys(Session session, Table child) {
         TransactionConstraints constraints = session.transaction().constraints();
         for (ForeignKey key : child.foreignKeys()) {

@@ -163,6 +163,7 @@ final class GlobalUpsert {
         private final Set<ByteKey> affectedKeys = new HashSet<>();
 
         private long batchBytes;
+        private long rowCount;
 
         private Execution(Session session) {
             this.session = session;
@@ -176,6 +177,7 @@ final class GlobalUpsert {
                         return context.evaluate(() -> proposeRow(context, parameters));
                     })
                     .thenCompose(row -> {
+                        rowCount++;
                         boolean endsBatch = batch.size() == maxBatchRowCount
                                 || batchBytes > MAX_BATCH_BYTES
                                 || row.streamLockKeys().anyMatch(batchLockKeys::contains);
@@ -188,7 +190,7 @@ final class GlobalUpsert {
         }
 
         LoopFuture<WriteOutcome> finish() {
-            return writeBatch().thenApply(_ -> new CombinedOutcome(calls, 0));
+            return writeBatch().thenCompose(_ -> session.transaction().constraints().runHeldChecks()).thenApply(_ -> new CombinedOutcome(calls, 0));
         }
 
         private ProposedRow proposeRow(StatementContext context, byte[] parameters) {
@@ -231,6 +233,11 @@ final class GlobalUpsert {
             ListMultimap<PreparedWrite, ShardCall> callsByWrite =
                     MultimapBuilder.linkedHashKeys().arrayListValues().build();
             Map<ByteKey, ShardCall> callsByPrimaryKey = new LinkedHashMap<>();
+            if (rowCount > 1 && insert.referencesOwnTable()) {
+                // A row may reference one that a later batch, or the other kind of write, adds.
+                session.transaction().constraints().holdChecks();
+                DeferredReferences.postponeKeys(session, table);
+            }
             RowCalls statement = new RowCalls(session, insert);
             return Futures.forEach(rows, row -> {
                         byte[] owner = owners.get(row);

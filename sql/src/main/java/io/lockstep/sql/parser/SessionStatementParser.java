@@ -212,9 +212,9 @@ final class SessionStatementParser {
         }
         tokens.rejectUnsupported("transaction", "snapshot");
         if (tokens.accept("constraints")) {
-            List<String> names = tokens.accept("all")
+            List<SessionCommand.SetConstraints.Name> names = tokens.accept("all")
                     ? List.of()
-                    : tokens.readList(cursor -> cursor.readRelationName().name());
+                    : tokens.readList(TokenCursor::readRelationName).stream().map(name -> new SessionCommand.SetConstraints.Name(name.schema(), name.name())).toList();
             boolean isDeferred = tokens.accept("deferred");
             tokens.require(isDeferred || tokens.accept("immediate"));
             return new SessionCommand.SetConstraints(names, isDeferred);

@@ -39,7 +39,9 @@ public sealed interface SessionCommand extends Command {
     record SetSetting(String name, @Nullable String value, boolean isLocal) implements SessionCommand {}
 
     /** SET CONSTRAINTS. No {@code names} mean ALL. */
-    record SetConstraints(List<String> names, boolean isDeferred) implements SessionCommand {}
+    record SetConstraints(List<Name> names, boolean isDeferred) implements SessionCommand {
+        public record Name(@Nullable String schema, String localName) {}
+    }
 
     record ResetAll() implements SessionCommand {}
 
