@@ -21,6 +21,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.ForeignKey;
+import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
@@ -283,7 +284,8 @@ public final class PreparedWrite implements BatchedWrite {
         // The statement may have read its table through a view.
         boolean hasReadRows =
                 source != null || command.computedParameters().stream().anyMatch(Expressions::containsSubquery);
-        if ((hasReadRows && catalog.getTable(rebound.plan().tableId()).storageId() != table.storageId())
+        boolean isEmptied = catalog.getTable(rebound.plan().tableId()).storageId() != table.storageId();
+        if ((isEmptied && (hasReadRows || mayHaveIdsFromBeforeRestart(catalog)))
                 || !describeInterface(rebound).equals(describeInterface(command))
                 || !findConstraints(catalog, rebound.plan()).equals(constraints)
                 || !UsedParameters.findUsedParameters(rebound.plan(), usedParameters.parameterCount())
@@ -291,6 +293,14 @@ public final class PreparedWrite implements BatchedWrite {
             throw createSchemaChangeError();
         }
         return rebound.plan();
+    }
+
+    /** After TRUNCATE ... RESTART IDENTITY, the table's sequences return the values that this write has drawn again. Any restart may be that one. */
+    private boolean mayHaveIdsFromBeforeRestart(Catalog catalog) {
+        return command.computedParameters().stream()
+                        .anyMatch(value -> Expressions.anyMatch(value, Expressions::isSideEffectCall))
+                && catalog.listDependents(table.id(), Sequence.class).stream()
+                        .anyMatch(sequence -> sequence.getCounterId() != sequence.id());
     }
 
     private static GlobalConstraints findConstraints(Catalog catalog, WritePlan plan) {

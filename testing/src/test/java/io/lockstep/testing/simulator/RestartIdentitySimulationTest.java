@@ -41,6 +41,23 @@ final class RestartIdentitySimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void idFromBeforeTheRestartDoesNotEnterTheEmptiedTable() {
+        ScriptedSession session = startCluster();
+        ScriptedSession blocker = openSession(1);
+        session.execute("CREATE TABLE t (id serial PRIMARY KEY)", INSERT);
+        blocker.execute("BEGIN", "INSERT INTO t VALUES (2)");
+        session.sendQuery(INSERT);
+        runForSeconds(1);
+        assertThat(session.hasResponse()).isFalse();
+
+        openSession(2).execute("TRUNCATE t RESTART IDENTITY");
+        blocker.execute("ROLLBACK");
+
+        assertThat(session.awaitResult()).isEqualTo("ERROR 40001");
+        assertThat(session.execute(INSERT, INSERT)).isEqualTo("2");
+    }
+
+    @Test
     void restartsOnlyOwnedSequencesOfTheTruncatedTables() {
         ScriptedSession session = startCluster();
         session.execute(
