@@ -12,6 +12,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.executor.WideRowMemory;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.function.InvariantValues;
 import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
@@ -57,6 +58,7 @@ public final class StatementContext implements EvaluationContext {
     private boolean isCostly;
     private boolean allowsDeletedRows;
     private @Nullable Cut scanCut;
+    private @Nullable InvariantValues invariantValues;
     private @Nullable WideRowMemory wideRowMemory;
     private @Nullable Map<String, LoopFuture<List<Object[]>>> systemRowsByName;
     private @Nullable LoopFuture<List<SessionStatus>> clusterSessions;
@@ -106,6 +108,12 @@ public final class StatementContext implements EvaluationContext {
     @Override
     public @Nullable Object getParameter(int index) {
         return parameters[index];
+    }
+
+    @Override
+    public InvariantValues getInvariantValues() {
+        invariantValues = Objects.requireNonNullElseGet(invariantValues, InvariantValues::new);
+        return invariantValues;
     }
 
     @Override

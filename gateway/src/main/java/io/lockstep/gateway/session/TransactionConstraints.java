@@ -270,11 +270,11 @@ public final class TransactionConstraints {
                 .collect(Collectors.groupingBy(table -> namespace.getSchemaName(table.name())));
         List<Table> tables = (name.schema() == null ? namespace.listSearchedSchemas() : List.of(name.schema()))
                 .stream()
-                .map(tablesBySchema::get)
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElseThrow(() -> new SqlException(
-                        SqlState.UNDEFINED_OBJECT, "constraint \"" + name.localName() + "\" does not exist"));
+                        .map(tablesBySchema::get)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElseThrow(() -> new SqlException(
+                                SqlState.UNDEFINED_OBJECT, "constraint \"" + name.localName() + "\" does not exist"));
         List<DeferredKey> keys = new ArrayList<>();
         for (Table table : tables) {
             table.foreignKeys().stream()
@@ -285,7 +285,8 @@ public final class TransactionConstraints {
                     .forEach(index -> keys.add(createKey(index)));
         }
         if (keys.isEmpty() && mustBeDeferrable) {
-            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name.localName() + "\" is not deferrable");
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name.localName() + "\" is not deferrable");
         }
         return keys;
     }

@@ -236,6 +236,11 @@ public final class RowParticipant implements Participant {
         return flush(options -> options.withParentParts(parentParts));
     }
 
+    /** Makes the new shard key values of the next request share one part for each shard, however few they are. */
+    public void groupNextKeys() {
+        var _ = parts.startGroups();
+    }
+
     /** Makes the next new shard key value start a part of its own, so that it can be refused alone. */
     public void sealParts() {
         parts.sealGroups();

@@ -72,6 +72,12 @@ final class TransactionParts {
         return part;
     }
 
+    /** Puts the further keys until {@link #sealGroups} into one part for each shard, and returns those parts by shard id. */
+    Map<Integer, TransactionPart> startGroups() {
+        openGroups = Objects.requireNonNullElseGet(openGroups, TreeMap::new);
+        return openGroups;
+    }
+
     /** Must precede each request. */
     void sealGroups() {
         if (openGroups != null) {
@@ -121,12 +127,12 @@ final class TransactionParts {
 
     private TransactionPart addFurtherKey(ByteKey shardKey) {
         countMemory(KEY_OVERHEAD_BYTES + shardKey.bytes().length);
-        if (parts.size() < context.getMaxUngroupedKeyCount()) {
+        if (openGroups == null && parts.size() < context.getMaxUngroupedKeyCount()) {
             return addPart(shardKey);
         }
-        openGroups = Objects.requireNonNullElseGet(openGroups, TreeMap::new);
+        Map<Integer, TransactionPart> groups = startGroups();
         int shardId = shards.shardOf(shardKey.bytes());
-        TransactionPart group = openGroups.get(shardId);
+        TransactionPart group = groups.get(shardId);
         if (group != null) {
             group.shardKeys.add(shardKey);
             return group;
@@ -141,7 +147,7 @@ final class TransactionParts {
         countMemory(PART_OVERHEAD_BYTES);
         group = addPart(shardKey);
         group.isGroup = true;
-        openGroups.put(shardId, group);
+        groups.put(shardId, group);
         return group;
     }
 

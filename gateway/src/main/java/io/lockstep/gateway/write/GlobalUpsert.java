@@ -190,7 +190,9 @@ final class GlobalUpsert {
         }
 
         LoopFuture<WriteOutcome> finish() {
-            return writeBatch().thenCompose(_ -> session.transaction().constraints().runHeldChecks()).thenApply(_ -> new CombinedOutcome(calls, 0));
+            return writeBatch()
+                    .thenCompose(_ -> session.transaction().constraints().runHeldChecks())
+                    .thenApply(_ -> new CombinedOutcome(calls, 0));
         }
 
         private ProposedRow proposeRow(StatementContext context, byte[] parameters) {

@@ -53,6 +53,9 @@ final class RowStreamWriter {
     /** A narrow value counts as this much of a buffer. */
     private static final int MIN_BYTES_PER_VALUE = 16;
 
+    /** Each call has a copy of the parameters. Larger ones go to each shard once, instead of with each shard key value. */
+    private static final int MAX_REPEATED_PARAMETER_BYTES = 4 << 10;
+
     private record BufferedRow(ByteKey shardKey, byte[] fields, long sizeBytes) {}
 
     private final Session session;
@@ -347,11 +350,17 @@ final class RowStreamWriter {
     private void enqueueBuffer(boolean endsStatement) {
         checkBufferedKeys();
         session.recordProgress();
+        boolean needsFewCalls = !write.isInsert()
+                && parameters.length > MAX_REPEATED_PARAMETER_BYTES
+                && buffer.size() > WriteLocks.MAX_KEY_COUNT;
+        if (needsFewCalls) {
+            getRows().groupNextKeys();
+        }
         List<Map.Entry<ByteKey, ByteWriter>> runs = new ArrayList<>();
         Map<ByteKey, ByteWriter> openRuns = new HashMap<>();
         for (BufferedRow buffered : buffer) {
             ByteKey partKey = session.transaction().addKey(buffered.shardKey);
-            if (write.returnsRows() && !openRuns.containsKey(partKey)) {
+            if (write.returnsRows() && !needsFewCalls && !openRuns.containsKey(partKey)) {
                 openRuns.clear();
             }
             openRuns.computeIfAbsent(partKey, _ -> {

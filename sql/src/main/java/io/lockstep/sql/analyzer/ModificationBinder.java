@@ -110,6 +110,8 @@ final class ModificationBinder {
                         .flatMap(List::stream)
                         .anyMatch(ParameterHoister::needsGatewayPerRow);
         ShardKeyFilter filter = ShardKeyFilter.split(table, where);
+        needsGatewayPerRow |=
+                filter.value() == null && filter.otherConjuncts().stream().anyMatch(RowRecheck::searchesSubquery);
         return WriteTarget.createCommand(needsGatewayPerRow ? planPerRow(filter) : planPerShardKey(filter), returning);
     }
 

@@ -1,6 +1,7 @@
 package io.lockstep.sql.analyzer;
 
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.function.CastContext;
@@ -37,6 +38,7 @@ final class RowRecheck {
         this.hoister = hoister;
         for (Expression conjunct : Expressions.splitConjuncts(where)) {
             if (isRepeatable(conjunct)
+                    && (!searchesSubquery(conjunct) || isSemiJoin(conjunct))
                     && retainMutableColumns(hoister.findHoistedColumns(conjunct))
                             .isEmpty()) {
                 exactConjuncts.add(conjunct);
@@ -53,7 +55,7 @@ final class RowRecheck {
 
     /** Returns the conjuncts of the condition, with the gateway's parts hoisted. */
     List<Expression> createConjuncts() {
-        List<Expression> conjuncts = hoister.hoistAll(exactConjuncts);
+        List<Expression> conjuncts = Plans.mapAll(exactConjuncts, this::hoistConjunct);
         if (!hasGuardedColumns()) {
             return conjuncts;
         }
@@ -63,6 +65,33 @@ final class RowRecheck {
                 List.of(createGuard()),
                 Expressions.FALSE,
                 SqlType.BOOLEAN));
+    }
+
+    /** Returns whether {@code conjunct} compares a row with all rows of a subquery, which must not travel with each row. */
+    static boolean searchesSubquery(Expression conjunct) {
+        return Expressions.anyMatch(
+                conjunct,
+                node -> node instanceof Expression.ArrayComparison search
+                        && Expressions.containsSubquery(search.array())
+                        && Expressions.getReferencedColumns(search.array()).isEmpty()
+                        && !Expressions.getReferencedColumns(search.left()).isEmpty());
+    }
+
+    private static boolean isSemiJoin(Expression conjunct) {
+        return conjunct instanceof Expression.ArrayComparison search
+                && search.operator() == ComparisonOperator.EQUAL
+                && !search.isAll()
+                && !Expressions.isVolatile(search)
+                && searchesSubquery(search)
+                && !searchesSubquery(search.left());
+    }
+
+    /** As in PostgreSQL, a row that has matched one row of a subquery is compared only with that one again. */
+    private Expression hoistConjunct(Expression conjunct) {
+        return conjunct instanceof Expression.ArrayComparison search && isSemiJoin(search)
+                ? new Expression.Comparison(
+                        ComparisonOperator.EQUAL, hoister.hoist(search.left()), hoister.addParameter(search.left()))
+                : hoister.hoist(conjunct);
     }
 
     private Expression createGuard() {

@@ -34,7 +34,7 @@ public final class FragmentExecution {
     private int outputRowCount;
 
     public FragmentExecution(ScanFragment fragment) {
-        context = fragment.context();
+        context = fragment.context().startExecution();
         decoder = new ColumnDecoder(fragment.decodedColumns(), fragment.missingValues());
         filter = ExpressionCompiler.compile(fragment.filter());
         reducer = switch (fragment.reduction()) {

@@ -238,7 +238,7 @@ public final class ExpressionCompiler {
             SearchableArray constant = new SearchableArray(elements.toArray());
             return (_, _) -> constant;
         }
-        return compileNode(array);
+        return InvariantArrayEvaluator.wrapIfInvariant(array, compileNode(array));
     }
 
     private Evaluator compileArray(Expression.ArrayConstructor node) {

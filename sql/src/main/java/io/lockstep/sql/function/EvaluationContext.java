@@ -18,6 +18,11 @@ public interface EvaluationContext {
         throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + (index + 1));
     }
 
+    /** Returns null if the context does not belong to one execution. */
+    default @Nullable InvariantValues getInvariantValues() {
+        return null;
+    }
+
     /** Returns {@code now()} as a timestamptz value: microseconds since 2000-01-01 UTC. */
     default long getTransactionTimestamp() {
         throw SqlException.unsupported("reading the clock in this context");

@@ -28,6 +28,33 @@ public record PortableContext(
                 : new PortableContext(parameters, 0, null);
     }
 
+    /** Returns an equivalent context for the rows of one execution. */
+    public EvaluationContext startExecution() {
+        return parameters.length == 0 ? this : new ExecutionContext(this, new InvariantValues());
+    }
+
+    private record ExecutionContext(PortableContext source, InvariantValues values) implements EvaluationContext {
+        @Override
+        public InvariantValues getInvariantValues() {
+            return values;
+        }
+
+        @Override
+        public @Nullable Object getParameter(int index) {
+            return source.getParameter(index);
+        }
+
+        @Override
+        public long getTransactionTimestamp() {
+            return source.getTransactionTimestamp();
+        }
+
+        @Override
+        public ZoneId getTimeZone() {
+            return source.getTimeZone();
+        }
+    }
+
     @Override
     public @Nullable Object getParameter(int index) {
         return parameters[index];

@@ -2,12 +2,14 @@ package io.lockstep.sql.packed;
 
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.function.InvariantValues;
 import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.Decimals;
 import io.lockstep.storage.FieldType;
 import io.lockstep.storage.PackedRow;
 import io.lockstep.storage.RowCodec;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,8 @@ public class PackedContext implements EvaluationContext {
     /** Large parameters are decoded once instead of once per row. */
     private @Nullable Object @Nullable [] decodedParameters;
 
+    private @Nullable InvariantValues invariantValues;
+
     /** The input of the current evaluation. */
     PackedRow row = parameters;
     /** Whether the last {@link IntegerOperand} that was evaluated is null. */
@@ -30,6 +34,7 @@ public class PackedContext implements EvaluationContext {
     public final void setParameters(byte[] bytes, int offset, int length) {
         parameters.wrap(bytes, offset, length);
         decodedParameters = null;
+        invariantValues = null;
     }
 
     /** Like {@link #setParameters}, if the first {@code unchangedCount} have their previous values and the count is the same. */
@@ -38,12 +43,16 @@ public class PackedContext implements EvaluationContext {
         if (decodedParameters != null) {
             Arrays.fill(decodedParameters, unchangedCount, decodedParameters.length, null);
         }
+        if (invariantValues != null) {
+            invariantValues.retainValues(unchangedCount);
+        }
     }
 
     /** Releases the parameters, which may be large. */
     public final void clearParameters() {
         parameters.clear();
         decodedParameters = null;
+        invariantValues = null;
     }
 
     public final PackedRow parameters() {
@@ -62,6 +71,12 @@ public class PackedContext implements EvaluationContext {
             decodedParameters[index] = decodeMetered(parameters, index);
         }
         return decodedParameters[index];
+    }
+
+    @Override
+    public final InvariantValues getInvariantValues() {
+        invariantValues = Objects.requireNonNullElseGet(invariantValues, InvariantValues::new);
+        return invariantValues;
     }
 
     static @Nullable Object decodeMetered(PackedRow source, int index) {

@@ -214,7 +214,9 @@ final class SessionStatementParser {
         if (tokens.accept("constraints")) {
             List<SessionCommand.SetConstraints.Name> names = tokens.accept("all")
                     ? List.of()
-                    : tokens.readList(TokenCursor::readRelationName).stream().map(name -> new SessionCommand.SetConstraints.Name(name.schema(), name.name())).toList();
+                    : tokens.readList(TokenCursor::readRelationName).stream()
+                            .map(name -> new SessionCommand.SetConstraints.Name(name.schema(), name.name()))
+                            .toList();
             boolean isDeferred = tokens.accept("deferred");
             tokens.require(isDeferred || tokens.accept("immediate"));
             return new SessionCommand.SetConstraints(names, isDeferred);

@@ -429,13 +429,16 @@ class GlobalConstraintSimulationTest extends ScriptedSimulationBase {
     @Test
     void setConstraintsResolvesANameInOneSchema() {
         ScriptedSession session = startCluster();
-        String children = "CREATE TABLE %s (id int PRIMARY KEY, parent int CONSTRAINT link REFERENCES parents DEFERRABLE)";
-        session.execute(PARENTS, "CREATE SCHEMA other", children.formatted("first"), children.formatted("other.second"));
+        String children =
+                "CREATE TABLE %s (id int PRIMARY KEY, parent int CONSTRAINT link REFERENCES parents DEFERRABLE)";
+        session.execute(
+                PARENTS, "CREATE SCHEMA other", children.formatted("first"), children.formatted("other.second"));
         String script = "SET CONSTRAINTS %s DEFERRED; INSERT INTO %s VALUES (1, 20); DELETE FROM %2$s";
 
         assertThat(session.query(script.formatted("link", "first"))).isEmpty();
         assertThat(session.query(script.formatted("link", "other.second"))).isEqualTo("ERROR 23503");
-        assertThat(session.query(script.formatted("other.link", "other.second"))).isEmpty();
+        assertThat(session.query(script.formatted("other.link", "other.second")))
+                .isEmpty();
         assertThat(session.query(script.formatted("other.link", "first"))).isEqualTo("ERROR 23503");
         assertThat(session.query("SET CONSTRAINTS second_pkey IMMEDIATE")).isEqualTo("ERROR 42704");
         assertThat(session.query("SET CONSTRAINTS absent.link IMMEDIATE")).isEqualTo("ERROR 3F000");
@@ -449,19 +452,22 @@ class GlobalConstraintSimulationTest extends ScriptedSimulationBase {
         ScriptedSession session = startCluster();
         session.execute("CREATE TABLE nodes (id int PRIMARY KEY, code int UNIQUE, parent int REFERENCES nodes (%s))"
                 .formatted(parentColumn));
-        String upsert = "INSERT INTO nodes VALUES %s ON CONFLICT (code) DO UPDATE SET parent = excluded.parent, code = " + newCode;
+        String upsert = "INSERT INTO nodes VALUES %s ON CONFLICT (code) DO UPDATE SET parent = excluded.parent, code = "
+                + newCode;
 
         session.execute(upsert.formatted("(1, 1, 2), (2, 2, 3), (3, 3, NULL)"));
         session.execute("BEGIN", upsert.formatted("(1, 1, 4), (4, 4, 1)"), "SAVEPOINT s");
         assertThat(session.query(upsert.formatted("(5, 5, 9), (6, 6, 5)"))).isEqualTo("ERROR 23503");
         session.execute("ROLLBACK TO s");
-        assertThat(session.query(upsert.formatted("(5, 5, 6), (6, 6, 5), (1, 7, 1)"))).isEqualTo("ERROR 23505");
+        assertThat(session.query(upsert.formatted("(5, 5, 6), (6, 6, 5), (1, 7, 1)")))
+                .isEqualTo("ERROR 23505");
         session.execute("ROLLBACK TO s");
         assertThat(session.query("INSERT INTO nodes VALUES (5, 5, 9)")).isEqualTo("ERROR 23503");
         session.execute("ROLLBACK TO s", "COMMIT");
         assertThat(session.query(upsert.formatted("(5, 5, 1), (6, 6, 9)"))).isEqualTo("ERROR 23503");
 
-        assertThat(session.execute("SELECT id, parent FROM nodes WHERE id <> 3 ORDER BY id")).isEqualTo("1,4;2,3;4,1");
+        assertThat(session.execute("SELECT id, parent FROM nodes WHERE id <> 3 ORDER BY id"))
+                .isEqualTo("1,4;2,3;4,1");
     }
 
     @Test

@@ -172,7 +172,10 @@ final class PageScanner {
         access.clearRequiredMemory();
         remainingOffset = request.offset();
         remainingLimit = request.limit();
-        rowEncoder.startRead(program, Objects.requireNonNullElse(request.context(), PortableContext.NONE));
+        rowEncoder.startRead(
+                program,
+                Objects.requireNonNullElse(request.context(), PortableContext.NONE)
+                        .startExecution());
         rowCount = 0;
         entryCount = 0;
         maxBatchSize = RowBatch.CAPACITY;
