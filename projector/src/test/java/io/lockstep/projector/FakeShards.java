@@ -35,6 +35,9 @@ final class FakeShards {
 
     int maxPageRowCount = Integer.MAX_VALUE;
 
+    /** Whether an entry beyond the byte limit of its subscription waits for more credit, as on a real shard. */
+    boolean limitsStreams;
+
     private final List<List<Change>> logs;
     private final Map<Integer, Map<ByteKey, byte[]>> tables = new HashMap<>();
     private final Map<SubscriptionId, Sender> senders = new LinkedHashMap<>();
@@ -119,6 +122,9 @@ final class FakeShards {
                     openedSubscriptionCount++;
                     senders.put(id, sender);
                     sender.sendEntries();
+                } else if (limitsStreams && sender.demand.epoch() == demand.epoch()) {
+                    sender.byteLimit = Math.max(sender.byteLimit, demand.byteLimit());
+                    sender.sendEntries();
                 }
             }
         }
@@ -150,11 +156,14 @@ final class FakeShards {
         final Address subscriber;
         final ShardMessage.StreamDemand demand;
         long sentIndex;
+        long sentBytes;
+        long byteLimit;
 
         Sender(Address subscriber, ShardMessage.StreamDemand demand) {
             this.subscriber = subscriber;
             this.demand = demand;
             sentIndex = demand.receivedIndex();
+            byteLimit = demand.byteLimit();
         }
 
         void sendEntries() {
@@ -165,8 +174,13 @@ final class FakeShards {
             } else {
                 beginRange(ranges).endEmpty();
                 for (; sentIndex < log.size(); sentIndex++) {
-                    beginRange(ranges)
-                            .endWithTransaction(log.get((int) sentIndex).entry().payload());
+                    byte[] payload = log.get((int) sentIndex).entry().payload();
+                    if (limitsStreams && sentBytes + payload.length > byteLimit) {
+                        beginRange(ranges).endBlocked(payload.length);
+                        break;
+                    }
+                    sentBytes += payload.length;
+                    beginRange(ranges).endWithTransaction(payload);
                 }
             }
             rpc.endpoint().send(subscriber, ranges.takeMessage());

@@ -226,6 +226,18 @@ final class ProjectorFixture {
         updateMergedCuts(cuts -> cuts.openAt(cluster.latestCut().number() + 1));
     }
 
+    /** Opens a span of merged cuts for one dataflow, or closes its open one. */
+    void toggleMergedSpan(long dataflowId) {
+        Dataflow dataflow = requireNonNull(dataflows.get(dataflowId));
+        MergedCuts cuts = dataflow.mergedCuts();
+        long cut = cluster.latestCut().number();
+        dataflows.put(
+                dataflowId,
+                dataflow.withMergedCuts(
+                        cuts.findStepEnd(cut + 1) == MergedCuts.OPEN ? cuts.closeAt(cut) : cuts.openAt(cut + 1)));
+        cluster.publishMetadata(createMetadata());
+    }
+
     void closeMergedSpan() {
         updateMergedCuts(cuts -> cuts.closeAt(cluster.latestCut().number()));
     }

@@ -136,6 +136,39 @@ class ProjectorLimitsTest {
         });
     }
 
+    /** Stages move between readers, so the one that asked for a large entry may not be there to take it. */
+    @Test
+    void largeEntriesDoNotStallStagesAtDifferentCuts() {
+        SeedRunner.runSeeds(16, seed -> {
+            var seeded = new ProjectorFixture(seed, MEMORY_BYTES);
+            seeded.shards.limitsStreams = true;
+            seeded.simulation.node(2).crash();
+            RandomGenerator random = seeded.simulation.random();
+            int viewCount = 6;
+            for (int i = 0; i < viewCount; i++) {
+                seeded.createView(
+                        "SELECT id, length(label) FROM a" + " UNION ALL SELECT id, length(label) FROM b".repeat(i % 2),
+                        false,
+                        1,
+                        1);
+            }
+            seeded.publishCutAndAwaitViews();
+            for (int cut = 0; cut < 24; cut++) {
+                seeded.toggleMergedSpan(random.nextInt(viewCount) + 1);
+                seeded.upsertRow(random.nextBoolean() ? "a" : "b", cut, null, null, "x".repeat(300_000));
+                seeded.publishCut();
+                if (cut < 12) {
+                    seeded.simulation.runFor(cut == 11 ? CHECKPOINT_DURATION : Duration.ofMillis(50));
+                }
+            }
+            seeded.simulation.node(1).crash();
+            seeded.closeMergedSpan();
+            seeded.startProjector(1, 1);
+
+            seeded.assertViewsAreExact();
+        });
+    }
+
     @Test
     void wideRowsStayExactThroughSpillsAndCrashesAndReleaseTheirMemory() {
         SeedRunner.runSeeds(2, seed -> {

@@ -82,6 +82,22 @@ final class CutReader {
         return changes;
     }
 
+    /**
+     * Continues the cut for which a large entry has been reserved. The consumer that asked for that cut may have moved to
+     * another reader, and the remaining ones may wait for a reader that needs the same memory.
+     */
+    void consumeReservedEntry() {
+        if (!assembler.holdsEntryMemory()) {
+            return;
+        }
+        try {
+            var _ = readCut(nextCutNumber);
+        } catch (InputUnavailableException _) {
+            // A consumer gets this failure when it asks for the cut.
+            assembler.releaseEntryMemory();
+        }
+    }
+
     private void trimWindow() {
         long firstNeededCut = nextCutNumber - SPARE_CUT_COUNT;
         for (CutCursor consumer : consumers) {

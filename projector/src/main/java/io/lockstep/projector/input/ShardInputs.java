@@ -66,10 +66,16 @@ public final class ShardInputs {
         maxWindowBytes = Math.clamp(memoryBytes / WINDOWS_PER_BUDGET, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         this.cluster = cluster;
         this.onProgress = onProgress;
-        var changeStreams = new ChangeStreamClient(runtime, lane, cluster, onProgress);
+        var changeStreams = new ChangeStreamClient(runtime, lane, cluster, this::notifyProgress);
         scanner = new ShardScanner(runtime, lane, cluster);
         assemblerContext = new CutAssembler.Context(
-                runtime.loop(lane), cluster, changeStreams, controller, memory.entries(), memory.cuts(), onProgress);
+                runtime.loop(lane),
+                cluster,
+                changeStreams,
+                controller,
+                memory.entries(),
+                memory.cuts(),
+                this::notifyProgress);
     }
 
     /** Deletes the spilled cuts of an earlier process. Blocks. */
@@ -134,6 +140,7 @@ public final class ShardInputs {
     }
 
     void notifyProgress() {
+        readers.forEach(CutReader::consumeReservedEntry);
         onProgress.run();
     }
 

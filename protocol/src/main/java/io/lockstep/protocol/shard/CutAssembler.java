@@ -26,7 +26,7 @@ public final class CutAssembler {
      *
      * @param entryMemory the pool for entries that exceed the window of their stream
      * @param prepareMemory the pool for prepare entries; those that do not fit are fetched again
-     * @param onProgress runs when a cut has been fetched; {@code streams} has its own callback
+     * @param onProgress runs when a cut has been fetched or memory for an entry granted; {@code streams} has its own callback
      */
     public record Context(
             EventLoop loop,
@@ -106,6 +106,11 @@ public final class CutAssembler {
         nextCutNumber++;
         shardIndex = 0;
         return cut;
+    }
+
+    /** Returns whether other assemblers may be waiting for memory that only {@link #assembleNextCut} releases. */
+    public boolean holdsEntryMemory() {
+        return entryMemory != null;
     }
 
     public void close() {
@@ -228,10 +233,12 @@ public final class CutAssembler {
                 .reserveWhenAvailable(subscription.getBlockedEntryBytes(), context.loop(), memory -> {
                     entryMemory = memory;
                     subscription.requestBlockedEntry();
+                    context.onProgress().run();
                 });
     }
 
-    private void releaseEntryMemory() {
+    /** The next call of {@link #assembleNextCut} requests the memory again if it needs it. */
+    public void releaseEntryMemory() {
         if (entryRequest != null) {
             entryRequest.cancel();
             entryRequest = null;
