@@ -51,8 +51,6 @@ public final class ReadAheadOperator extends Operator {
     /** The result of the input that follows the collected rows. Null while there is no batch. */
     private @Nullable PollResult finalResult;
 
-    private boolean prefetchesCachedRecords;
-
     public ReadAheadOperator(StepContext context, Operator input, List<StateTable> tables, KeyRequester requester) {
         this.context = context;
         this.input = input;
@@ -60,16 +58,10 @@ public final class ReadAheadOperator extends Operator {
         this.loader = context.createLoader(tables);
     }
 
-    /** Makes it collect rows for a large table even if that is wholly cached, for a consumer that does not prefetch by itself. */
-    public ReadAheadOperator prefetchCachedRecords() {
-        prefetchesCachedRecords = true;
-        return this;
-    }
-
     @Override
     public PollResult poll() {
         if (finalResult == null) {
-            if (!loader.isNeeded() && !(prefetchesCachedRecords && loader.prefetchesRecords())) {
+            if (!loader.isNeeded()) {
                 return forwardResult(input.poll());
             }
             finalResult = collectRows();

@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.ByteKey;
-import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,12 +26,6 @@ public final class StateLoader {
     /** The keys after this many bytes of values are left to the operator. */
     private static final int MAX_BYTES_PER_TASK = 256 << 10;
 
-    private static final int PREFETCH_KEY_COUNT = 32;
-    private static final int MAX_PREFETCHED_KEY_BYTES = 128;
-
-    /** The records of a smaller index fit the processor's caches. */
-    private static final int MIN_PREFETCHED_INDEX_BYTES = 256 << 10;
-
     private static final byte[] NO_VALUE = {};
 
     private record Request(byte[] storeKey, StateTable table) {}
@@ -46,11 +39,6 @@ public final class StateLoader {
     /** Sorted, so that neighbours share the blocks of the store. */
     private final Map<ByteKey, StateTable> tablesByStoreKey = new TreeMap<>();
 
-    private final ByteWriter pendingKeys = new ByteWriter();
-    private final int[] pendingKeyEnds = new int[PREFETCH_KEY_COUNT];
-    private final long[] pendingHashes = new long[PREFETCH_KEY_COUNT];
-    private final long[] prefetchScratch = new long[PREFETCH_KEY_COUNT];
-    private int pendingKeyCount;
     private int runningTaskCount;
 
     /** {@code onLoaded} follows the end of {@link #isLoading}. */
@@ -77,47 +65,16 @@ public final class StateLoader {
         return false;
     }
 
-    /** Returns whether added keys also bring their cached records into the processor's cache, with overlapping misses. */
-    public boolean prefetchesRecords() {
-        return tables.length == 1 && tables[0].getIndexBytes() >= MIN_PREFETCHED_INDEX_BYTES;
-    }
-
     public boolean isLoading() {
         return runningTaskCount > 0;
     }
 
     public boolean hasKeys() {
-        checkPendingKeys();
         return !tablesByStoreKey.isEmpty();
     }
 
     /** Adds a key to the next {@link #startLoading}, which must follow before the table is used, unless it is cached. */
     public void addKey(StateTable table, byte[] key, int keyOffset, int keyLength) {
-        if (keyLength > MAX_PREFETCHED_KEY_BYTES || !prefetchesRecords() || !table.equals(tables[0])) {
-            addKeyIfUncached(table, key, keyOffset, keyLength);
-            return;
-        }
-        pendingKeys.appendBytes(key, keyOffset, keyLength);
-        pendingKeyEnds[pendingKeyCount] = pendingKeys.size();
-        pendingHashes[pendingKeyCount] = KeyCodec.hash(key, keyOffset, keyLength);
-        if (++pendingKeyCount == PREFETCH_KEY_COUNT) {
-            checkPendingKeys();
-        }
-    }
-
-    private void checkPendingKeys() {
-        if (pendingKeyCount == 0) {
-            return;
-        }
-        tables[0].prefetch(pendingHashes, pendingKeyCount, prefetchScratch);
-        for (int i = 0, start = 0; i < pendingKeyCount; start = pendingKeyEnds[i++]) {
-            addKeyIfUncached(tables[0], pendingKeys.array(), start, pendingKeyEnds[i] - start);
-        }
-        pendingKeys.reset();
-        pendingKeyCount = 0;
-    }
-
-    private void addKeyIfUncached(StateTable table, byte[] key, int keyOffset, int keyLength) {
         byte[] storeKey = table.findUncachedStoreKey(key, keyOffset, keyLength);
         if (storeKey != null) {
             tablesByStoreKey.put(new ByteKey(storeKey), table);

@@ -66,8 +66,7 @@ public final class LookupDistributor extends Operator {
         keyEncoder = KeyEncoder.ofLeadingColumns(keyCount);
         key = new ReferencedKey(state, lookups.size());
         loader = context.createLoader(List.of(key.table()));
-        this.references = new ReadAheadOperator(context, references, List.of(key.table()), this::requestReferencedKey)
-                .prefetchCachedRecords();
+        this.references = new ReadAheadOperator(context, references, List.of(key.table()), this::requestReferencedKey);
     }
 
     /** Applies the lookups' changes first, so that a new reference receives only the final version of a row. */
