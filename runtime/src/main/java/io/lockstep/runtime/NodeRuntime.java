@@ -32,14 +32,6 @@ public interface NodeRuntime {
     /** Returns the thread-safe source of values that clients must not predict: salts, nonces, cancel keys and UUIDs. */
     RandomGenerator secretRandom();
 
-    /**
-     * Runs {@code task} for the indexes below {@code count} on as many cores as are useful, at full priority. Blocks, so only
-     * blocking work may call it.
-     */
-    default void runInParallel(int count, IntConsumer task) {
-        IntStream.range(0, count).forEach(task);
-    }
-
     /** Stops the node as a crash would, for faults after which its state cannot be trusted. */
     void halt(Throwable cause);
 }

@@ -189,11 +189,6 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     }
 
     @Override
-    public void runInParallel(int count, IntConsumer task) {
-        IntStream.range(0, count).parallel().forEach(task);
-    }
-
-    @Override
     public void halt(Throwable cause) {
         try {
             LOG.error("Node {} stops because its state cannot be trusted", nodeId(), cause);

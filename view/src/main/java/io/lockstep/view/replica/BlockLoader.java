@@ -17,7 +17,6 @@ import java.util.function.Consumer;
 /** Brings evicted blocks of one replica back into memory: those that its writer needs, and after a restart all that fit. */
 final class BlockLoader {
     private static final int PRELOAD_SLICE_BLOCKS = 1024;
-    private static final int BLOCKS_PER_TASK = 8;
     /** Reading this many blocks from the page cache keeps the event loop for about a millisecond. */
     private static final int MAX_CACHED_READS = 512;
 
@@ -69,34 +68,18 @@ final class BlockLoader {
     }
 
     /**
-     * Loads missing blocks: {@code minBytes} of them, and more while the cache has room. Blocks. The caller is the writer of the
-     * tables. A replica that catches up has none in memory and serves no reads, so it decompresses groups of them on all cores.
+     * Loads missing blocks one by one: {@code minBytes} of them, and more while the cache has room. Blocks. The caller is
+     * the writer of the tables.
      */
     void loadMissingBlocks(long minBytes) {
-        long maxGroupBytes = tables.getAvailability() == IndexTables.Availability.CATCHING_UP
-                ? Math.min(minBytes, context.memory().getMaxBatchBytes())
-                : 0;
         long loadedBytes = 0;
-        for (Iterator<DiskBlock> blocks = takeMissingBlocks().iterator();
-                blocks.hasNext() && (loadedBytes < minBytes || !context.memory().isExhausted()); ) {
-            List<DiskBlock> group = new ArrayList<>();
-            long groupEndBytes = loadedBytes + maxGroupBytes;
-            do {
-                group.add(blocks.next());
-                loadedBytes += getLength(group.getLast());
-            } while (blocks.hasNext() && loadedBytes < groupEndBytes);
-            installBlocks(group, loadInParallel(group));
+        for (DiskBlock block : takeMissingBlocks()) {
+            if (loadedBytes >= minBytes && context.memory().isExhausted()) {
+                return;
+            }
+            installBlocks(List.of(block), store.loadBlocks(List.of(block)));
+            loadedBytes += getLength(block);
         }
-    }
-
-    private List<LoadedBlock> loadInParallel(List<DiskBlock> blocks) {
-        if (blocks.size() <= BLOCKS_PER_TASK) {
-            return store.loadBlocks(blocks);
-        }
-        List<List<DiskBlock>> parts = Lists.partition(blocks, BLOCKS_PER_TASK);
-        List<List<LoadedBlock>> results = new ArrayList<>(Collections.nCopies(parts.size(), List.of()));
-        context.runtime().runInParallel(parts.size(), index -> results.set(index, store.loadBlocks(parts.get(index))));
-        return results.stream().flatMap(List::stream).toList();
     }
 
     boolean isPreloadingLookups() {
