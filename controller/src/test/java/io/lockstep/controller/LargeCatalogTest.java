@@ -96,7 +96,7 @@ class LargeCatalogTest {
                                 new CatalogChange.TruncateTable(table.id(), CatalogObject.UNASSIGNED_ID), null)
                         .effectiveCut());
         cluster.simulation.runFor(Duration.ofSeconds(2));
-        assertThat(cluster.listDataflows(Dataflow.State.BUILDING)).hasSize(4);
+        assertThat(cluster.listDataflows(Dataflow.State.BUILDING)).hasSize(6);
 
         cluster.crashNode(leaderId);
         cluster.startNode(leaderId);

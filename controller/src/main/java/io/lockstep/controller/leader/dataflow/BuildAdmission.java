@@ -10,8 +10,10 @@ import io.lockstep.protocol.cluster.Dataflow;
  */
 final class BuildAdmission {
     private static final int MAX_SCANNING_DATAFLOWS = 8;
-    /** Neither one large build nor the automatic rebuilds may make all other schema changes wait. */
-    private static final int MAX_SHARE = MAX_SCANNING_DATAFLOWS / 2;
+    /** Dataflows that start together share their scans, but one build may not make all other schema changes wait. */
+    private static final int MAX_DATAFLOWS_PER_BUILD = MAX_SCANNING_DATAFLOWS - 2;
+
+    private static final int MAX_AUTOMATIC_REBUILDS = MAX_SCANNING_DATAFLOWS / 2;
 
     /** Other builds can take any time, and an index is unreadable until its repair has finished. */
     private static final int RESERVED_REPAIR_COUNT = 2;
@@ -32,14 +34,14 @@ final class BuildAdmission {
                 .mapToInt(this::countScanningDataflows)
                 .sum();
         int totalLimit = MAX_SCANNING_DATAFLOWS + (isRepair(build) ? RESERVED_REPAIR_COUNT : 0);
-        return Math.max(0, Math.min(MAX_SHARE, totalLimit - otherCount) - ownCount);
+        return Math.max(0, Math.min(MAX_DATAFLOWS_PER_BUILD, totalLimit - otherCount) - ownCount);
     }
 
     boolean admitsAutomaticRebuild() {
         return uncommitted.recordStore().list(Build.class).stream()
                         .filter(this::isRepair)
                         .count()
-                < MAX_SHARE;
+                < MAX_AUTOMATIC_REBUILDS;
     }
 
     /** Returns whether {@code build} only rebuilds, and one of its indexes has no dataflow that keeps up. */
