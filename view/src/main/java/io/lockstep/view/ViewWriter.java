@@ -49,6 +49,9 @@ final class ViewWriter {
     /** After this long a step visits no further replica, and lets the event loop do other work first. */
     private static final long STEP_NANOS = 700_000;
 
+    /** Builds run for one tick after so many, because one of them may be the replacement of the replica that lags. */
+    private static final int MAX_BUILD_PAUSE_TICKS = 3;
+
     private final EventLoop loop;
     private final ClusterView cluster;
 
@@ -71,6 +74,7 @@ final class ViewWriter {
     private int initializedWriterCount;
     private boolean isPreparingSlab;
     private boolean acceptsFrames = true;
+    private int buildPauseTickCount;
     private volatile List<ReplicaProgress> progress = List.of();
     private volatile boolean isCaughtUp;
 
@@ -172,6 +176,9 @@ final class ViewWriter {
         history.setLocalPins(published.listPinnedCuts());
         history.setHeldBackCut(published.findHeldBackCut());
         writers.forEach(ReplicaWriter::onTick);
+        boolean pausesBuilds = buildPauseTickCount < MAX_BUILD_PAUSE_TICKS
+                && writers.stream().anyMatch(ReplicaWriter::isBehindItsInput);
+        buildPauseTickCount = pausesBuilds ? buildPauseTickCount + 1 : 0;
         checkUnevictableLimit();
         prepareSpareSlab();
         loop.schedule(CutHistory.TICK_NANOS, this::onTick);
@@ -245,6 +252,7 @@ final class ViewWriter {
                 .mapToLong(writer -> writer.getTables().getPublishedCut())
                 .toArray());
         boolean wasStalled = !acceptsFrames;
+        boolean wereBuildsStalled = !memory.admitsBuilds();
         acceptsFrames = memory.enforce(writers);
         if (initializedWriterCount > previousInitializedCount) {
             checkUnevictableLimit();
@@ -252,7 +260,7 @@ final class ViewWriter {
         if (hasRemovedReplica) {
             replicaSet.reconcile();
         }
-        isPassRequested |= wasStalled && acceptsFrames;
+        isPassRequested |= (wasStalled && acceptsFrames) || (wereBuildsStalled && memory.admitsBuilds());
         if (!dueKeys.isEmpty() || isPassRequested || memory.isEvictionUnfinished()) {
             scheduleStep();
         }
@@ -271,7 +279,7 @@ final class ViewWriter {
 
     private void stepReplica(PartitionKey key) {
         ViewReplica replica = replicaSet.getReplicas().get(key);
-        if (replica != null && replica.step(acceptsFrames)) {
+        if (replica != null && replica.step(acceptsFrames && !isPausedBuild(replica))) {
             ReplicaWriter writer = replica.findWriter();
             if (writer != null && writer.isInInitialBuild()) {
                 builds.add(key);
@@ -279,6 +287,11 @@ final class ViewWriter {
                 dueKeys.add(key);
             }
         }
+    }
+
+    private boolean isPausedBuild(ViewReplica replica) {
+        ReplicaWriter writer = replica.findWriter();
+        return (buildPauseTickCount > 0 || !memory.admitsBuilds()) && writer != null && writer.isInInitialBuild();
     }
 
     private void publishPreferredCuts(long commonCut, long stableCut) {

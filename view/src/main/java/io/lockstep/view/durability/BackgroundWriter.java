@@ -24,6 +24,7 @@ final class BackgroundWriter {
     private @Nullable MemoryReservation reservation;
     private boolean isRunning;
     private boolean isFailing;
+    private boolean isUrgent;
     private boolean isClosed;
 
     /** {@code onFinished} follows each attempt, and receives the failures that are not repeated. */
@@ -62,28 +63,36 @@ final class BackgroundWriter {
         }
     }
 
+    /** Makes the following writes run at the priority of requests, which would otherwise soon wait for them. */
+    void setUrgent(boolean value) {
+        isUrgent = value;
+    }
+
     <T> void startWrite(Callable<T> write, Consumer<T> onSuccess) {
         if (isClosed) {
             return;
         }
         isRunning = true;
-        loop.runInBackground(
-                write,
-                result -> {
-                    isRunning = false;
-                    isFailing = false;
-                    onSuccess.accept(result);
-                    onFinished.accept(null);
-                },
-                failure -> {
-                    isRunning = false;
-                    isFailing = true;
-                    if (failure instanceof IOException) {
-                        LOG.warn("Cannot write view state; retrying: {}", failure.toString());
-                        loop.schedule(RETRY_DELAY_NANOS, () -> startWrite(write, onSuccess));
-                    }
-                    onFinished.accept(failure instanceof IOException ? null : failure);
-                });
+        Consumer<T> onResult = result -> {
+            isRunning = false;
+            isFailing = false;
+            onSuccess.accept(result);
+            onFinished.accept(null);
+        };
+        Consumer<Exception> onFailure = failure -> {
+            isRunning = false;
+            isFailing = true;
+            if (failure instanceof IOException) {
+                LOG.warn("Cannot write view state; retrying: {}", failure.toString());
+                loop.schedule(RETRY_DELAY_NANOS, () -> startWrite(write, onSuccess));
+            }
+            onFinished.accept(failure instanceof IOException ? null : failure);
+        };
+        if (isUrgent) {
+            loop.runBlocking(write, onResult, onFailure);
+        } else {
+            loop.runInBackground(write, onResult, onFailure);
+        }
     }
 
     /** Starts no further attempt. */

@@ -25,7 +25,7 @@ final class CheckpointWrite {
     /** How far the write has come. */
     enum Phase {
         WRITING,
-        /** The checkpoint is durable, and the captured blocks are no longer needed in memory. */
+        /** The checkpoint is durable. The captured blocks and the heap of {@link #estimateHeapBytes} are no longer needed. */
         COMPACTING,
         FINISHED
     }
@@ -78,6 +78,9 @@ final class CheckpointWrite {
             writes.removeFirst();
             if (phase == Phase.WRITING) {
                 writes.addAll(BlockCompaction.planWrites(store, usedIds));
+                usedIds = new long[0];
+                captures.clear();
+                manifests.clear();
             }
             phase = writes.isEmpty() ? Phase.FINISHED : Phase.COMPACTING;
         }

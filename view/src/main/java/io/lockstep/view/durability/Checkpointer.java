@@ -53,7 +53,7 @@ public final class Checkpointer {
     private CheckpointWrite.Phase phase = CheckpointWrite.Phase.FINISHED;
     private boolean hasCapturedBlocks;
     private boolean isCheckpointRequested;
-    private boolean isUrgent;
+    private boolean isAwaited;
     private boolean isMemoryRequested;
 
     /**
@@ -136,7 +136,11 @@ public final class Checkpointer {
             tables.listTables().forEach(table -> table.getBlocks().finishCheckpoint());
         }
         boolean isDue = isCheckpointRequested || isLogTooLong();
-        isUrgent = isMemoryShort || (isDue && phase != CheckpointWrite.Phase.FINISHED);
+        isAwaited = isMemoryShort
+                || (isDue && phase != CheckpointWrite.Phase.FINISHED)
+                || (checkpointSlices.hasMemory() && heap.checkpoints.hasWaiters());
+        // A compaction frees no memory, unless the next checkpoint waits for it.
+        checkpointSlices.setUrgent(isMemoryShort && (isDue || phase != CheckpointWrite.Phase.COMPACTING));
         if (isMemoryRequested && checkpointSlices.hasMemory()) {
             isMemoryRequested = false;
             startCheckpoint(position);
@@ -194,11 +198,10 @@ public final class Checkpointer {
                     if (reached != CheckpointWrite.Phase.WRITING) {
                         checkpointPosition = write.getPosition();
                         advanceDurablePosition(checkpointPosition);
+                        checkpointSlices.releaseMemory();
                     }
                     if (reached != CheckpointWrite.Phase.FINISHED) {
-                        loop.schedule(isUrgent ? 0 : SLICE_PAUSE_NANOS, () -> startSlice(write, firstNeededLogNumber));
-                    } else {
-                        checkpointSlices.releaseMemory();
+                        loop.schedule(isAwaited ? 0 : SLICE_PAUSE_NANOS, () -> startSlice(write, firstNeededLogNumber));
                     }
                 });
     }

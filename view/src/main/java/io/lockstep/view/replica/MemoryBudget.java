@@ -27,6 +27,11 @@ public final class MemoryBudget {
     private static final double EVICTION_THRESHOLD = 0.9;
     private static final double PRELOAD_THRESHOLD = 0.88;
     private static final double MAX_DIRTY_SHARE = 0.35;
+    /** Beyond this share of unwritten blocks, a checkpoint in the background may end too late to prevent a stall. */
+    private static final double MAX_UNWRITTEN_SHARE = 0.5;
+    /** Initial builds displace the blocks of readable replicas from at most this share. */
+    private static final double BUILD_SHARE = 0.125;
+
     private static final int EVICTION_ROUNDS_PER_PASS = 512;
     private static final int MAX_EVICTION_ROUNDS = 16;
     private static final int REPLICAS_PER_EVICTION_ROUND = 16;
@@ -46,6 +51,8 @@ public final class MemoryBudget {
 
     private int replicaCount = 1;
     private boolean isPreloadingLookups;
+    private boolean hasTooManyUnwrittenBlocks;
+    private boolean admitsBuilds = true;
 
     public MemoryBudget(ViewMemory sizes) {
         maxUnevictableBytes = Math.max(MIN_UNEVICTABLE_LIMIT_BYTES, sizes.maxUnevictableBytes());
@@ -86,9 +93,14 @@ public final class MemoryBudget {
         return isPreloadingLookups;
     }
 
-    /** Returns whether eviction is failing to keep the memory at its threshold. */
-    boolean isNearlyExhausted() {
-        return exceeds((1 + EVICTION_THRESHOLD) / 2);
+    /** Returns whether the replicas will soon have to wait for a checkpoint. See journal/design/builds-under-load.md. */
+    boolean needsUrgentCheckpoints() {
+        return hasTooManyUnwrittenBlocks || exceeds((1 + EVICTION_THRESHOLD) / 2);
+    }
+
+    /** Returns false if, at the last {@link #enforce}, initial builds had to stop until a checkpoint completes. */
+    public boolean admitsBuilds() {
+        return admitsBuilds;
     }
 
     /** Thread-safe, and approximate off the event loop. */
@@ -145,24 +157,26 @@ public final class MemoryBudget {
         reclaimer.reclaim();
         exhaustedRoundCount = isExhausted() && !writers.isEmpty() ? exhaustedRoundCount : 0;
 
+        hasTooManyUnwrittenBlocks =
+                !canPreload() && sum(writers, BlockTable::getUnwrittenBytes) > MAX_UNWRITTEN_SHARE * arenaLimit;
+        List<ReplicaWriter> builds = canPreload()
+                ? List.of()
+                : writers.stream().filter(ReplicaWriter::isInInitialBuild).toList();
+        boolean evictsOnlyBuilds = limitBuilds(builds);
         if (!exceeds(EVICTION_THRESHOLD) || writers.isEmpty()) {
             return true;
         }
         long dirtyBytes = sum(writers, BlockTable::getDirtyBytes);
         boolean needsCheckpoint = dirtyBytes > MAX_DIRTY_SHARE * arenaLimit;
         if (needsCheckpoint) {
-            Collections.max(
-                            writers,
-                            Comparator.comparingLong(
-                                    writer -> writer.getTables().sumOverBlockTables(BlockTable::getDirtyBytes)))
-                    .requestCheckpoint();
+            requestLargestCheckpoint(writers);
         }
         long maxRounds = isExhausted() && !needsCheckpoint ? computeUrgentRoundCount(writers) : MAX_EVICTION_ROUNDS;
         long capturedBytes = sum(writers, BlockTable::getReplacedCapturedBytes);
         // A round visits every replica, so many replicas take several rounds at once.
         int stride = Math.clamp(writers.size() / REPLICAS_PER_EVICTION_ROUND, 1, MAX_EVICTION_ROUNDS);
         for (int round = 0; round < maxRounds && needsEviction(capturedBytes); round += stride) {
-            evictRounds(writers, stride);
+            evictRounds(evictsOnlyBuilds && !isExhausted() ? builds : writers, stride);
             exhaustedRoundCount = isExhausted() && !needsCheckpoint
                     ? Math.min(exhaustedRoundCount + stride, EVICTION_ROUNDS_PER_PASS)
                     : 0;
@@ -171,6 +185,28 @@ public final class MemoryBudget {
                 || !(needsCheckpoint
                         || isEvictionUnfinished()
                         || writers.stream().anyMatch(writer -> writer.isWriting() || writer.isApplyingBatch()));
+    }
+
+    /**
+     * In a full memory, {@code builds} may keep what they hold or grow to {@link #BUILD_SHARE}. This divides that amount as
+     * {@link #enforce} divides the whole memory. Returns whether they have clean blocks beyond their share.
+     */
+    private boolean limitBuilds(List<ReplicaWriter> builds) {
+        long blockBytes = sum(builds, BlockTable::getBlockBytes);
+        double limitBytes = Math.max(BUILD_SHARE * arenaLimit, blockBytes);
+        admitsBuilds = sum(builds, BlockTable::getUnwrittenBytes) <= EVICTION_THRESHOLD * limitBytes;
+        if (sum(builds, BlockTable::getDirtyBytes) > MAX_DIRTY_SHARE * limitBytes) {
+            requestLargestCheckpoint(builds);
+        }
+        return admitsBuilds && blockBytes > BUILD_SHARE * arenaLimit;
+    }
+
+    private static void requestLargestCheckpoint(List<ReplicaWriter> writers) {
+        Collections.max(
+                        writers,
+                        Comparator.comparingLong(
+                                writer -> writer.getTables().sumOverBlockTables(BlockTable::getDirtyBytes)))
+                .requestCheckpoint();
     }
 
     private static int computeUrgentRoundCount(List<ReplicaWriter> writers) {

@@ -72,7 +72,9 @@ public final class BlockTable {
     private boolean isWriterOffLoop;
     private double pendingClockSteps;
     private long dirtyBytes;
+    private long capturedBytes;
     private long replacedCapturedBytes;
+    private long residentBytes;
 
     /** Retires nothing until it has more than {@code capacity} blocks, so any thread may restore a table. */
     BlockTable(EpochReclaimer reclaimer, BlockKind kind, BlockSource source, int capacity) {
@@ -150,6 +152,16 @@ public final class BlockTable {
 
     public long getDirtyBytes() {
         return dirtyBytes;
+    }
+
+    /** Returns the memory of the blocks that cannot be evicted until a checkpoint has stored them. */
+    public long getUnwrittenBytes() {
+        return dirtyBytes + capturedBytes;
+    }
+
+    /** Returns the memory of all blocks, including the replaced ones that a checkpoint still holds. */
+    public long getBlockBytes() {
+        return residentBytes + replacedCapturedBytes;
     }
 
     public ChangedBlocks getChangedBlocks() {
@@ -273,6 +285,7 @@ public final class BlockTable {
         }
         dirtyIds.set(id);
         dirtyBytes += length;
+        residentBytes += length;
     }
 
     /** Removes a block. Readers that have already found its id still see its last content. */
@@ -293,6 +306,7 @@ public final class BlockTable {
         if (hasDiskId(id, diskId) && peekSlot(id) == -diskId) {
             byte[] upgraded = kind.upgradeBlock(block);
             setSlot(id, copyToArena(upgraded, 0, upgraded.length));
+            residentBytes += Arena.getLength(getHandle(id));
             if (kind.needsUpgrade(block)) {
                 changedBlocks.addCopy(diskId, block, block.length);
                 markDirty(id, upgraded.length);
@@ -326,6 +340,7 @@ public final class BlockTable {
         changedBlocks.startCheckpoint();
         capturedIds.or(dirtyIds);
         dirtyIds.clear();
+        capturedBytes = dirtyBytes;
         dirtyBytes = 0;
         return capture;
     }
@@ -337,6 +352,7 @@ public final class BlockTable {
         capturedIds.clear();
         replacedCapturedHandles.forEach(reclaimer::retire);
         replacedCapturedHandles.clear();
+        capturedBytes = 0;
         replacedCapturedBytes = 0;
     }
 
@@ -405,6 +421,7 @@ public final class BlockTable {
 
     private void retire(int id, long handle) {
         int length = Arena.getLength(handle);
+        residentBytes -= length;
         if (dirtyIds.get(id)) {
             dirtyBytes -= length;
         }
