@@ -33,9 +33,6 @@ final class JobPlacement {
     /** For each partition, a node that hosts all its shards. */
     private final List<Integer> homeNodeIds = new ArrayList<>();
 
-    /** For each partition, all such nodes. */
-    private final List<Set<Integer>> hostNodeIds = new ArrayList<>();
-
     private final Set<Integer> nodeIds = new TreeSet<>();
     private final Multiset<Integer> busyNodeIds = HashMultiset.create();
     private final Map<Integer, Long> exclusionNanosByNodeId = new HashMap<>();
@@ -59,12 +56,10 @@ final class JobPlacement {
             if (assigned.size() < partitionLimit) {
                 assigned.add(homeNodeIds.size());
                 homeNodeIds.add(nodeId);
-                hostNodeIds.add(new TreeSet<>(shard.hostNodeIds()));
             } else {
                 assigned.add(assigned.get(assigned.size() % partitionLimit));
             }
             partitionByShard.add(assigned.getLast());
-            hostNodeIds.get(assigned.getLast()).retainAll(shard.hostNodeIds());
         }
         nodeIds.addAll(homeNodeIds);
     }
@@ -93,19 +88,13 @@ final class JobPlacement {
                         .toList();
     }
 
-    /** Returns one of {@code availableNodeIds}, or {@link #NO_NODE} for a table scan that waits for a node with its shards. */
+    /** Returns one of {@code availableNodeIds}, or {@link #NO_NODE} for a table scan that waits for its home node. */
     int chooseNode(int partition, boolean scansTable, List<Integer> availableNodeIds) {
         int homeNodeId = homeNodeIds.get(partition);
         if (availableNodeIds.contains(homeNodeId)) {
             return homeNodeId;
         }
-        if (!scansTable) {
-            return availableNodeIds.getFirst();
-        }
-        return availableNodeIds.stream()
-                .filter(hostNodeIds.get(partition)::contains)
-                .findFirst()
-                .orElse(isUsable(homeNodeId) ? NO_NODE : availableNodeIds.getFirst());
+        return scansTable && isUsable(homeNodeId) ? NO_NODE : availableNodeIds.getFirst();
     }
 
     void recordJobStart(int nodeId) {

@@ -49,9 +49,6 @@ final class ViewWriter {
     /** After this long a step visits no further replica, and lets the event loop do other work first. */
     private static final long STEP_NANOS = 700_000;
 
-    /** Builds run for one tick after so many, because one of them may be the replacement of the replica that lags. */
-    private static final int MAX_BUILD_PAUSE_TICKS = 3;
-
     private final EventLoop loop;
     private final ClusterView cluster;
 
@@ -74,7 +71,6 @@ final class ViewWriter {
     private int initializedWriterCount;
     private boolean isPreparingSlab;
     private boolean acceptsFrames = true;
-    private int buildPauseTickCount;
     private volatile List<ReplicaProgress> progress = List.of();
     private volatile boolean isCaughtUp;
 
@@ -176,9 +172,6 @@ final class ViewWriter {
         history.setLocalPins(published.listPinnedCuts());
         history.setHeldBackCut(published.findHeldBackCut());
         writers.forEach(ReplicaWriter::onTick);
-        boolean pausesBuilds = buildPauseTickCount < MAX_BUILD_PAUSE_TICKS
-                && writers.stream().anyMatch(ReplicaWriter::isBehindItsInput);
-        buildPauseTickCount = pausesBuilds ? buildPauseTickCount + 1 : 0;
         checkUnevictableLimit();
         prepareSpareSlab();
         loop.schedule(CutHistory.TICK_NANOS, this::onTick);
@@ -291,7 +284,7 @@ final class ViewWriter {
 
     private boolean isPausedBuild(ViewReplica replica) {
         ReplicaWriter writer = replica.findWriter();
-        return (buildPauseTickCount > 0 || !memory.admitsBuilds()) && writer != null && writer.isInInitialBuild();
+        return !memory.admitsBuilds() && writer != null && writer.isInInitialBuild();
     }
 
     private void publishPreferredCuts(long commonCut, long stableCut) {

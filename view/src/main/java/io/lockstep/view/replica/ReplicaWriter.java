@@ -49,8 +49,6 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     /** One index that has stopped must not make the old versions in a shared table grow without bound. */
     private static final long MAX_SHARED_LAG_MICROS = 2 * CutHistory.MAX_HOLD_BACK_MICROS;
 
-    private static final long MAX_LAG_BESIDE_BUILD_MICROS = 250_000;
-
     /** Receives the reasons for which the writer cannot continue. */
     interface Owner {
         void onPositionNotRetained();
@@ -147,14 +145,6 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     /** Returns whether the replica is applying the first cut of a dataflow that no read can use yet. */
     public boolean isInInitialBuild() {
         return tables.getAppliedCut() == ReplicaProgress.NO_CUT && getPriority() == ReplicaPriority.BUILDING;
-    }
-
-    /** Returns whether the replica serves reads, lags, and has received frames that it has yet to apply. */
-    public boolean isBehindItsInput() {
-        return (hasPendingChanges || input.getQueuedBytes() > 0)
-                && tables.getAvailability() != Availability.CATCHING_UP
-                && context.cluster().computeLagMicros(tables.getPublishedCut()) > MAX_LAG_BESIDE_BUILD_MICROS
-                && getPriority() == ReplicaPriority.ACTIVE;
     }
 
     /** Follows each {@link CutHistory#onTick}. */
