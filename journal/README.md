@@ -96,6 +96,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Planning for two billion orders](design/two-billion-orders.md)
 - [Release 0.3.0 on up to 1,000 small machines](design/two-core-clusters.md)
 - [Builds that use every machine](design/parallel-builds.md)
+- [Builds under load](design/builds-under-load.md)
 - [A parallel backup that can resume](design/parallel-backup.md)
 - [An audit that scales: stored exchanges, shared scans and a paced pass](design/audit-jobs.md)
 

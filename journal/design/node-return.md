@@ -133,7 +133,7 @@ We did not build a window of several chunks. On those machines the sender's link
 Our first comparison measured nothing. Its cluster was so young that the emptied node replayed the whole log, and copied neither a snapshot nor a checkpoint. On a machine without idle cores, the replay took 5 to 11 s with either way of loading.
 
 A second attempt ended before any copy had finished, so **neither the read-ahead nor the compression of snapshots has an alternating measurement**. It also restarted one node of eight cores with 3 million orders and 12 s of log, beside a starting cluster.
-`order_history` replayed in 4.7 and 3.4 s with parallel loading, and in 4.0 and 4.2 s without. **That shows no gain at this size**; only the samples of the full-size run argue for it.
+`order_history` replayed in 4.7 and 3.4 s with parallel loading, and in 4.0 and 4.2 s without. **That shows no gain at this size**; only the samples of the full-size run argued for it, so we deleted it ("Load a recovering replica's blocks on one thread again").
 
 In one run of [the fault schedule](../../docs/guarantees.md#measured-recovery) with all these changes, the worst page p99 during a return with an empty disk was 13 ms instead of 643. The return took 26 s instead of 23, and one with the disk 32 s instead of 19.
 That run also had the fault test's views and clients, and other changes lie between the two. The two other nodes of the emptied node's trio still lost their whole share for their loop delay, and we suspect that this caused the write of 1.6 s.

@@ -81,7 +81,7 @@ oversubscribed several times, so the times are noisy, and only the bytes are exa
 | [Columnar compression](columnar-compression.md), which leaves LZ4 | 53; 45; 56 | 18.8; 18.2; 21.0 | 1,741; 1,643; 1,693 |
 
 The sort saves a third of the writes. By the medians, it, the shared scans and the deferred state each save about a fifth of the CPU time, though the ranges overlap. Two partitions cannot show what the turns are for.
-**The prefetch shows no gain here**, with 150,000 keys per partition. We kept it because those lookups were 12% of the projector loops with 2.5 million keys; its effect there is not measured.
+**The prefetch shows no gain here**, with 150,000 keys per partition. Those lookups were 12% of the projector loops with 2.5 million keys, but we never measured its effect there, and so deleted it ("Delete the prefetch of lookup state").
 
 The other changes have only counts or simulated times, from their tests:
 
@@ -97,7 +97,7 @@ matter only on a network with delay, and were not compared.
 ## What remains
 
 - **One dataflow uses one event loop per machine.** `seller_dashboard` is the critical path: it started only after one of the first four builds, and one loop ran its scans, then its aggregates and lookups, then its merge.
-  The cheapest step is to admit the largest builds first. After that, the lookups could have stages of their own on another loop, which would read their exchanges during the scan.
+  A build [now starts six](builds-under-load.md#two-more-changes-from-that-run). The lookups could have stages of their own on another loop, which would read their exchanges during the scan.
 - **Each referencing table loads its own copy of the parent keys**, and until then each batch asks every shard. Those requests overloaded slow leaders until checks timed out with `55P03`. Sharing the keys needs proof that some foreign
   key fenced the parent's deletions ever since they were read.
 - **Both projector replicas scan the tables**, as does each loop. RocksDB's iterator costs about 0.5 us per row.

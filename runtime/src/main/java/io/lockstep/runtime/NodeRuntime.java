@@ -2,9 +2,7 @@ package io.lockstep.runtime;
 
 import io.lockstep.runtime.memory.LargeArrays;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /** Everything nondeterministic that the roles of one node may use, so that a simulator can replace it. */
 public interface NodeRuntime {

@@ -2,15 +2,12 @@ package io.lockstep.view.replica;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Lists;
 import io.lockstep.view.durability.ReplicaStore;
 import io.lockstep.view.table.BlockTable;
 import io.lockstep.view.table.DiskBlock;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.LoadedBlock;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -193,7 +193,7 @@ public final class MemoryBudget {
      */
     private boolean limitBuilds(List<ReplicaWriter> builds) {
         long blockBytes = sum(builds, BlockTable::getBlockBytes);
-        double limitBytes = Math.max(BUILD_SHARE * arenaLimit, blockBytes);
+        double limitBytes = Math.max(BUILD_SHARE * arenaLimit, (double) blockBytes);
         admitsBuilds = sum(builds, BlockTable::getUnwrittenBytes) <= EVICTION_THRESHOLD * limitBytes;
         if (sum(builds, BlockTable::getDirtyBytes) > MAX_DIRTY_SHARE * limitBytes) {
             requestLargestCheckpoint(builds);
