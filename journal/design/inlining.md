@@ -15,7 +15,7 @@ These are percentages of all samples, from three saturated nodes of one core eac
 | Projectors | 7 | 4 |
 | Shards, Raft and fsyncs | 13 | 12 |
 | Checkpoints, output logs, write-behind and checksums | 13 | 2 |
-| The audit's check of cached values | 1 | 4 |
+| The audit's check of cached values | Under 1 | 4 |
 | Collector and compiler | 4 | 3 |
 | Other | 8 | 15 |
 
@@ -47,5 +47,5 @@ first minute: the start and the first load took 8 to 9 s longer. Their time to m
 
 | Change | Why not |
 | --- | --- |
-| Rarer checkpoints of views | Background threads take 10 to 13% of saturated cores, about half of it to compress checkpoints. But a restart replays the log since the last one, and already misses its target |
+| Rarer checkpoints of views | Background threads take 10 to 13% of saturated cores, about half of it for checkpoints. But a restart replays the log since the last one, and already misses its target |
 | Fewer system calls for stock clients | Each unpipelined request needs one read and one write, and the write also runs the loopback receiver's TCP code. Only the client can batch them |
