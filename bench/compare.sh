@@ -1,15 +1,15 @@
 #!/usr/bin/env bash
 # Measures Lockstep, PostgreSQL and Valkey in turn on the same cores. docs/performance.md describes the method.
-# Usage: [VARIABLE=value ...] bench/compare.sh OUTPUT_DIRECTORY [mixes] [valkey] [pgbench] [capacity] [soak] [restart]
+# Usage: [VARIABLE=value ...] bench/compare.sh OUTPUT_DIRECTORY [capacity] [pgbench] [valkey] [mixes] [soak] [restart]
 set -euo pipefail
 
 : "${SERVER_CPUS:=0,1,2,3,4,5}" "${CLIENT_CPUS:=8-$(($(nproc) - 1))}" "${CUSTOMERS:=200000}" "${BEST_SELLER_ORDERS:=3000000}"
-: "${ROUNDS:=3}" "${WARMUP:=60}" "${DURATION:=20}" "${NODE_MEMORY:=24g}" "${PORT:=6400}" "${POSTGRES_BIN:=$(pg_config --bindir)}"
+: "${ROUNDS:=3}" "${WARMUP:=100}" "${DURATION:=20}" "${NODE_MEMORY:=24g}" "${PORT:=6400}" "${POSTGRES_BIN:=$(pg_config --bindir)}"
 # A capacity counts once it has held for HOLD seconds. The soak sends SOAK_RATE operations per second.
 : "${HOLD:=300}" "${CLIENT_THREADS:=8}" "${SOAK_MINUTES:=120}" "${SOAK_RATE:=200000}"
 # PostgreSQL is sometimes faster without the batching of reads, so its capacity is measured both ways and the better counts.
 # Valkey's values have PAGE_BYTES, the size of a full order history in the PostgreSQL protocol.
-: "${POSTGRES_BATCH_MILLIS:=0 1}" "${PAGE_BYTES:=3000}"
+: "${POSTGRES_BATCH_MILLIS:=0 1}" "${PAGE_BYTES:=3250}"
 # BASELINE names the bin/lockstep of another checkout, which is then measured too, with this checkout's client.
 # START_OPTIONS go to both versions' "cluster start". The data is stored below TMPDIR.
 : "${READ_CONSISTENCY:=session}" "${BASELINE:=}" "${SYSTEMS:=lockstep ${BASELINE:+baseline} postgres valkey}" "${START_OPTIONS=--pin-cpus $SERVER_CPUS}"
@@ -18,9 +18,9 @@ root=$(dirname "$(dirname "$(readlink -f "$0")")")
 lockstep=$root/bin/lockstep
 output=${1:?give an output directory}
 shift
-suites=${*:-mixes valkey pgbench capacity restart}
+suites=${*:-capacity pgbench valkey mixes restart}
 for suite in $suites; do
-  [[ $suite =~ ^(mixes|valkey|pgbench|capacity|soak|restart)$ ]] || { echo "unknown suite: $suite" >&2 && exit 2; }
+  [[ $suite =~ ^(capacity|pgbench|valkey|mixes|soak|restart)$ ]] || { echo "unknown suite: $suite" >&2 && exit 2; }
 done
 data=$(mktemp -d)
 running_system=
