@@ -222,11 +222,17 @@ public final class SchemaTransaction implements SchemaParticipant {
         });
     }
 
-    /** Returns what takes back the changes after this call, or throws if some of them have been published by then. */
+    /** Returns what takes back the changes after this call, or throws if by then some of them have been published, or an earlier one has failed. */
     public Runnable createSavepoint() {
         int changeCount = changes == null ? 0 : changes.size();
         int userChangeCount = userChanges.size();
         return () -> {
+            if (provisionalChanges.isInDoubt()) {
+                throw new SqlException(
+                                SqlState.INVALID_SAVEPOINT_SPECIFICATION,
+                                "cannot roll back to a savepoint after a schema change of the transaction has failed")
+                        .withHint("Roll back the transaction. A block checks new constraints when it next uses rows.");
+            }
             if (changes != null) {
                 changes.rollBackTo(changeCount);
             }

@@ -471,6 +471,17 @@ class GlobalConstraintSimulationTest extends ScriptedSimulationBase {
     }
 
     @Test
+    void savepointCannotResumeABlockWhoseEarlierConstraintHasFailed() {
+        ScriptedSession session = startCluster();
+        session.execute(PARENTS, "BEGIN", "ALTER TABLE parents ADD CHECK (id > 0)", "SAVEPOINT s");
+
+        assertThat(session.query("INSERT INTO parents VALUES (20)")).isEqualTo("ERROR 23514");
+        assertThat(session.query("ROLLBACK TO s")).isEqualTo("ERROR 3B001");
+
+        session.execute("ROLLBACK", "INSERT INTO parents VALUES (-1)");
+    }
+
+    @Test
     void constraintsWorkAtEveryIsolationLevel() {
         ScriptedSession session = startCluster();
         session.execute(
