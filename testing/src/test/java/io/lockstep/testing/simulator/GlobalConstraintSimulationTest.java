@@ -473,9 +473,9 @@ class GlobalConstraintSimulationTest extends ScriptedSimulationBase {
     @Test
     void savepointCannotResumeABlockWhoseEarlierConstraintHasFailed() {
         ScriptedSession session = startCluster();
-        session.execute(PARENTS, "BEGIN", "ALTER TABLE parents ADD CHECK (id > 0)", "SAVEPOINT s");
+        session.execute(PARENTS, "BEGIN", "CREATE UNIQUE INDEX ON parents ((id / 2))", "SAVEPOINT s");
 
-        assertThat(session.query("INSERT INTO parents VALUES (20)")).isEqualTo("ERROR 23514");
+        assertThat(session.query("INSERT INTO parents VALUES (20)")).isEqualTo("ERROR 23505");
         assertThat(session.query("ROLLBACK TO s")).isEqualTo("ERROR 3B001");
 
         session.execute("ROLLBACK", "INSERT INTO parents VALUES (-1)");
