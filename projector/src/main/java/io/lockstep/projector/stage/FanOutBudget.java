@@ -75,6 +75,10 @@ final class FanOutBudget implements FanOutPolicy {
         return debtRows;
     }
 
+    long getJoinedRowCount() {
+        return joinedRowCount;
+    }
+
     long getRepaidMicros() {
         return repaidMicros;
     }
