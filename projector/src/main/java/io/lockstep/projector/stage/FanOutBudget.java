@@ -75,10 +75,6 @@ final class FanOutBudget implements FanOutPolicy {
         return debtRows;
     }
 
-    long getJoinedRowCount() {
-        return joinedRowCount;
-    }
-
     long getRepaidMicros() {
         return repaidMicros;
     }

@@ -416,11 +416,6 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         return isBuilding;
     }
 
-    /** Returns how many rows the fan-outs of the current step have visited. */
-    long getJoinedRowCount() {
-        return isInStep ? fanOuts.getJoinedRowCount() : 0;
-    }
-
     boolean isInStep() {
         return isInStep;
     }

@@ -1,7 +1,5 @@
 package io.lockstep.projector.stage;
 
-import java.util.Comparator;
-import java.util.Collections;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.projector.output.StreamPublisher;
@@ -20,7 +18,6 @@ import java.util.Set;
 /**
  * Shares one event loop among stages. A loop iteration runs every stage that keeps up, and one slice of
  * one backlogged stage (a catch-up or a large fan-out), so the backlog delays other work by one slice at most.
- * Every second such slice goes to the stage that is nearest to the latest cut, so a short backlog does not wait for long ones.
  * The stages of builds get the time that remains: see {@link IdleQueue}.
  * Stages without input do not run: see {@link StageProgress}.
  */
@@ -31,10 +28,6 @@ public final class StageScheduler {
 
     /** Follows a round that could not send everything. */
     private static final long SEND_PAUSE_NANOS = MILLISECONDS.toNanos(1);
-
-    /** Of the stages in the same large cut, those without a fan-out finish first. */
-    private static final Comparator<Stage> NEAREST_FIRST =
-            Comparator.comparingLong(Stage::completedCut).reversed().thenComparingLong(Stage::getJoinedRowCount);
 
     private final EventLoop loop;
     private final StateCache cache;
@@ -64,7 +57,6 @@ public final class StageScheduler {
     private boolean areAllStagesWoken;
     private boolean isRoundScheduled;
     private boolean isBacklogScheduled;
-    private boolean prefersNearestStage;
 
     /** {@code dirtyBudgetBytes} bounds the unwritten state and output of all stages, including writes in flight. During a write they count in {@code excessPool}, if they exceed its capacity. */
     public StageScheduler(
@@ -238,12 +230,7 @@ public final class StageScheduler {
     private void runBackloggedStage() {
         isBacklogScheduled = false;
         if (!backloggedStages.isEmpty()) {
-            prefersNearestStage = !prefersNearestStage;
-            Stage stage = prefersNearestStage
-                    ? Collections.min(backloggedStages, NEAREST_FIRST)
-                    : backloggedStages.getFirst();
-            backloggedStages.remove(stage);
-            runSliceAndFinishRound(stage);
+            runSliceAndFinishRound(backloggedStages.removeFirst());
         }
     }
 
