@@ -2,6 +2,7 @@ package io.lockstep.sql.analyzer;
 
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Repeatability;
 import io.lockstep.sql.plan.UniqueKeys;
@@ -39,10 +40,12 @@ final class DeferredSubqueries {
                 subquery.arguments(),
                 subquery.type().arrayType()));
         Expression rowCount = analysis.getFactory().createCall("cardinality", List.of(values));
+        Expression firstValue =
+                analysis.getFactory().createOperator("[]", values, new Expression.Literal(1L, SqlType.INTEGER));
         return new Expression.Case(
                 List.of(analysis.getFactory().createCall("lockstep.require_single_row", List.of(rowCount))),
-                List.of(analysis.getFactory()
-                        .createOperator("[]", values, new Expression.Literal(1L, SqlType.INTEGER))),
+                // The subscript pads a char(n) value, which the subquery's type stores without trailing spaces.
+                List.of(analysis.getFactory().coerce(firstValue, subquery.type(), CastContext.IMPLICIT)),
                 new Expression.Literal(null, subquery.type()),
                 subquery.type());
     }
