@@ -36,6 +36,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 
 - [Locks](design/locks.md)
 - [FOR UPDATE under any condition](design/locking-queries.md)
+- [Large arrays and subqueries in conditions](design/large-arrays.md)
 - [Statements that wait for a row that moves](design/moved-rows.md)
 - [Retrying a transaction without applying it twice](design/shard-retries.md)
 - [The shard's write path](design/shard-write-path.md): its row representation is **superseded** by [the packed shard](design/packed-shard.md)

@@ -118,6 +118,22 @@ because opening 256 connections with passwords used up the second.
 Two values reach 47 to 53% of the throughput of one, and with a hot row 49 to 59%. In the two quieter runs they take 2.2 to 2.4 times as long, so the latency target is missed. Under `latest` one value needs an fsync and a cut, and two need
 both twice, after the round trip for the id. So this protocol cannot get below twice. A foreign key has no measurable cost, and a global `UNIQUE` leaves a third of the throughput.
 
+**On an idle host**, at commit 993cb26c, with 64 shards and the same script and accounts. Two clusters, one for each read consistency, ran side by side on six cores each and one disk, with 25 s of warm-up and 3 s for each cell.
+They alternated with PostgreSQL, which ran alone with 2 s for each. The host took CPU time away in the first run. Each cell has one client's median in ms, and then thousands of transactions per second from 256 clients.
+
+| Transaction | `latest` | `session` | PostgreSQL |
+| --- | --- | --- | --- |
+| 1 value | 2.27; 1.52; 1.42 and 24.4; 34.0; 31.8 | 1.95; 1.34; 1.16 and 33.5; 39.0; 39.0 | 0.47; 0.43; 0.41 and 19.5; 22.1; 24.2 |
+| 2 values | 4.44; 3.44; 3.31 and 12.8; 17.1; 16.0 | 3.92; 2.90; 2.83 and 13.8; 18.6; 19.3 | 0.48; 0.45; 0.42 and 16.4; 19.1; 20.3 |
+| 10 values | 8.20; 7.20; 7.18 and 6.5; 7.8; 8.2 | 5.74; 4.89; 4.74 and 6.8; 8.3; 8.1 | 0.75; 0.61; 0.52 and 6.1; 7.5; 9.4 |
+| The hot row alone | 1.69; 1.40; 1.34 and 22.7; 25.8; 32.9 | 1.17; 0.94; 0.87 and 35.8; 47.4; 38.4 | 0.47; 0.39; 0.32 and 1.3; 1.6; 1.9 |
+| 2, the last one hot | 3.94; 3.40; 3.50 and 9.4; 15.9; 16.7 | 3.48; 2.68; 2.68 and 10.9; 18.6; 17.4 | 0.52; 0.37; 0.35 and 1.1; 1.6; 1.9 |
+| 10, the last one hot | 7.79; 7.90; 7.46 and 4.1; 7.4; 7.3 | 5.82; 5.71; 5.77 and 4.7; 7.2; 8.1 | 0.76; 0.52; 0.51 and 1.0; 1.7; 1.5 |
+
+Under `latest` two values take 2.0 to 2.3 times as long as one and reach 50 to 53% of its throughput. Under `session` they take 2.0 to 2.4 times as long and reach 41 to 49%. In the two quiet runs of `latest`, two values
+exceed twice one value by 0.4 and 0.5 ms. The round trip for the id is the only further step before the acknowledgement, so ids that a home hands out in advance could at best reach twice; we did not build that, since each would need a lease.
+Getting below needs a commit entry that does not wait for a cut, which [fails the dead shard](#why-not-vectors-and-decision-streams). For throughput, two values are three log entries and three requests against one of each.
+
 **The timeout of concurrent locking.** The worst gap was the tail of ten values. A transaction took 50 ms under load, so most conflicts exceeded the fixed 20 ms, and ran again one value at a time. The timeout now follows the session's
 recent waits for a cut, which include no lock wait (`ConcurrentLockTimeout`). Following the whole commit's duration would let deadlocks raise it. These alternating runs had three nodes and the client on four cores of a busy machine:
 
@@ -143,5 +159,8 @@ prepare had inserted. 39 of the first 40 seeds failed. The same path could have 
 
 A rollback to a savepoint travels with its shard transaction's next request. A value that another one's request committed never sent one, so its undone writes committed. The transfers have no
 savepoints and missed that; `TransactionWorkload` found it in 3 of 30 seeds.
+
+One of 10,500 fresh seeds halted a node. A leader had appended a prepare entry and was cut off. Its successor committed the entry, and the cut that listed it reached the old leader before the new term did. That leader
+read the entry from its applied state, which lacked it. A cut speaks of the committed log, so a leader now acts on it only for entries that it has applied.
 
 On three real processes, 15,350 transfers over three accounts ran while one node was killed. All 622 sums of the table and 622 of a view were zero, and no lock remained.

@@ -59,6 +59,28 @@ holds and which it awaits. The controller only compares ids, so prepared transac
 
 DDL that waits for a table lock is not in the graph. It ends at `lockstep.wait_timeout`.
 
+### The victim is the smallest transaction
+
+A product shares its lock with its stock, so a repricing of 100,000 products deadlocks with checkouts. It begins a new wait with each round of requests, so it was nearly always the wait that began last.
+
+| Option | Verdict |
+| --- | --- |
+| The transaction that began last | A checkout that began just before the repricing still wins |
+| The fewest rows at each report | Two detectors could rank the same waits differently, and abort both |
+| **The fewest rows when the wait begins** | Chosen. Up to 64 rows count as equal, so small transactions keep the earlier rule. A bulk write counts as the largest, since its abort leaves committed batches |
+
+Three nodes ran on four cores of a busy machine. Alone, the repricing takes 0.6 to 1.0 s. Each checkout is an open transaction that updates the stock of three random products.
+
+| Checkout clients | Before | After |
+| --- | --- | --- |
+| 16, in ascending order | `40P01` in 4 of 4 runs, after about 2 s | 5.0; 5.0; 1.9 s |
+| 64, in ascending order | Not run | 19.0; 9.1; 18.3 s |
+| 16, in any order | Not run | 15.1; 19.3; 16.2; 11.4; 15.1; 18.8; 15.5; 8.9; 15.5 s |
+| The same, if a large transaction reports without the delay of 1 s, alternating with the row above | | 13.1; 18.8; 14.6; 9.9; 10.4; 14.3; 13.4; 16.2; 10.3 s |
+
+The ranges of the last two rows overlap, so that change was dropped. The statement now finishes, but the checkouts that need its products wait as long as it takes. Each repricing met about 15 deadlocks, mostly one after
+another, and the client of each victim began a new checkout that could form the next. In PostgreSQL these transactions do not conflict at all. What stands in the way is the lock on the table group.
+
 ## Evidence
 
 On three local processes the refund is paid once, and the opposite-order script ends within 2.3 s with one commit and one `40P01`.
