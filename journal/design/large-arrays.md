@@ -32,7 +32,7 @@ Commits d915f1d7 and bbc02a84 alternated three times, each on a new cluster of t
 | Statement | Before | After |
 | --- | --- | --- |
 | `SELECT count(*) ... = ANY($1)`, which has only cause 1 | Cancelled after 10 s in every run | 0.4; 0.5; 0.5 s |
-| `UPDATE ... IN (subquery)`, which has only cause 3 | Likewise | 0.4; 0.4; 0.4 s |
+| `UPDATE ... IN (subquery)`, which has causes 1 and 3 | Likewise | 0.4; 0.4; 0.4 s |
 | `UPDATE ... = ANY($1)`, which has causes 1 and 2 | Likewise | 0.7; 0.6; 0.7 s |
 
 The grouping was not timed by itself; `LargeArrayWriteSimulationTest` bounds the bytes of the requests. `ARRAY[...]` of 20,000 literals and `IN` of 20,000 parameters still take about 4.5 s, in one run each, and we
