@@ -76,11 +76,22 @@ do not coincide with the faults. In the second, the independent cluster beside i
 
 ### The fault schedule
 
-[Its table](../../docs/guarantees.md#measured-recovery) has a later run than this first one, on twelve nodes. A throttled node was at half of its share after 0.4 to 0.9 s, and at zero after 2.4 to 3.8 s. No other node moved, except when the controller's leader was throttled: its
+[Its table](../../docs/guarantees.md#measured-recovery) has [a later run](#the-schedule-at-bbc02a84) than this first one, on twelve nodes. A throttled node was at half of its share after 0.4 to 0.9 s, and at zero after 2.4 to 3.8 s. No other node moved, except when the controller's leader was throttled: its
 successor was then marked for its own delay, and the controller moved twice.
 
 The worst case was a return with an empty disk. The two other nodes of its trio were marked for their delay, presumably from serving its copies, and fell to zero. **The clients then sent all reads of their partition to the new node** as soon as it was no longer `slow`:
 the page p99 rose to 428 ms in the seconds after that. Clients now avoid slow nodes only while those are at most half of the candidates, which we have not measured.
+
+### The schedule at bbc02a84
+
+The longest write beside a hung disk fell from 2.6 to 0.76 s. The controller's leader changed once in ten minutes, when its machine was throttled to half speed.
+The host delayed the cores by 58 s in all, and several nodes were marked for a while without a fault of their own.
+
+The benchmark's longest write during a cut-off had been 1.4 s in one run and 10.1 s in the next. In this run its client also logged every write of over 1 s. We meant to log the node too, but a routed connection always reports index 0.
+The counts decide it: of 1,536 write connections, 128 go to each node. In the cut-off exactly 128 writes failed at the client's timeout of 10 s, and no other took over 1 s. In the pause, 36 failed and 92 succeeded after up to 10.8 s,
+and 172 more took up to 1.2 s. The fault lasts as long as that timeout, so a run shows these writes as successes of 10 s or as failures, by chance.
+
+The warm-up, which is not measured, had writes of up to 10 s and some timeouts in its first 20 s. The full rate begins there at once, on nodes that have only loaded data.
 
 ## The controller's moves
 

@@ -138,6 +138,15 @@ A second attempt ended before any copy had finished, so **neither the read-ahead
 In one run of [the fault schedule](../../docs/guarantees.md#measured-recovery) with all these changes, the worst page p99 during a return with an empty disk was 13 ms instead of 643. The return took 26 s instead of 23, and one with the disk 32 s instead of 19.
 That run also had the fault test's views and clients, and other changes lie between the two. The two other nodes of the emptied node's trio still lost their whole share for their loop delay, and we suspect that this caused the write of 1.6 s.
 
+### What the 32 s and the write of 2 s consist of
+
+At bbc02a84 the killed projector node again took 32 s. It joined after 4 s. Its views lagged by 17, 22 and 17 s in the samples at 10, 15 and 20 s, and had caught up in the one at 25 s. We infer that the rest was its projectors'.
+The 30 s timeout of readiness was not the cause, since the node was `up` 28 s after it had joined. In a smaller run, on three nodes with 35,000 operations per second, a log of each replica's position divided 13 s into 5 for the
+start, 4 until the views had replayed their logs, and 4 more for the projectors. Their checkpoints were 6,000 to 12,000 cuts old, of which the outage explains about 4,000. **The replay on two cold cores stands in the way of 20 s.**
+
+When the emptied node became `up`, both other nodes of its trio had a share of zero, like itself. By our reading, `LeaderPlanner` then divides the trio's shards evenly, and a `slow` node transfers them without pacing,
+so the cold node gets a third at once. That matches the writes of 1.6 and 2.0 s in that very window of two runs. Forbidding transfers to a share of zero alone would give it all shards at its first 25%. Pacing by the receiver is the next thing to try.
+
 ### Not done
 
 - **A view still applies at least the last minute of its log on one thread.** With 5 million orders, after 75 s of 11,600 writes per second, applying the changes was 80% of the replay's 12 s of CPU time, and loading blocks 15%.
