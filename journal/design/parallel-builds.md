@@ -94,6 +94,22 @@ The other changes have only counts or simulated times, from their tests:
 **`IdleQueue` has no measured gain.** With traffic on the four shared cores, the write p99 was 43 to 98 ms without it and 49 to 82 with it, because the nodes waited for cores and not for their loops. The larger pages and windows
 matter only on a network with delay, and were not compared.
 
+## Turns and `IdleQueue` again
+
+A temporary switch alternated them in running nodes, on idle cores of a 32-core AMD EPYC unless the row says otherwise.
+
+| Change | Method | With | Without |
+| --- | --- | --- | --- |
+| Turns, with the early start | `REFRESH` of `seller_dashboard` with 5 million orders in six partitions, on twelve nodes of 2500m and 14 cores: seconds | 9.9; 9.2; 8.7 | 12.1; 11.2; 10.8 |
+| | Its CPU time, s | 112; 98; 96 | 127; 111; 109 |
+| `IdleQueue` | `REFRESH` of `order_history` on one node with two loops, at 100,000 operations a second: page p99, ms | 13; 31; 13 | 8; 12; 10 |
+| | Write p99, ms | 17; 15; 13 | 13; 16; 15 |
+| | The same on one loop of a busy machine, at 70,000 a second: page p99, ms | 43; 12; 35 | 20; 15; 31 |
+| | Write p99, ms | 17; 13; 22 | 16; 15; 19 |
+
+The turns save a fifth of the time. **`IdleQueue` again gains nothing**, and the rebuilds took as long without it. But neither version showed the write p99 of seconds on eight machines for which it was built, so these runs do not
+show that it is unnecessary there. It stays until a cluster has run without it.
+
 ## What remains
 
 - **One dataflow uses one event loop per machine.** `seller_dashboard` is the critical path: it started only after one of the first four builds, and one loop ran its scans, then its aggregates and lookups, then its merge.
