@@ -135,6 +135,16 @@ A temporary switch disabled one change at a time, in a running node.
 In the six runs on idle cores, the statement took 0.7 to 1.5 s, and the sorted view showed it 3.1 to 4.0 s later. Over the 11 s around it, the mix's pages had a p99 of 6.5 to 15 ms and its token reads of 428 to 655 ms.
 A first run on cold code, which they exclude, had 868 and 840 ms.
 
+## Checks at bbc02a84
+
+The 23 accepted pages again equalled PostgreSQL at all four points. `RandomViewsIT` passed the seeds 731000 to 731015, `SkewedViewsIT` eight seeds, and `RandomLayoutTest` 500.
+In three runs of 12 s on one node with three busy cores, no request failed:
+
+| Schema | Reads after a change, ms: medians; p99 | The other reads' p99 |
+| --- | --- | --- |
+| Brokerage | 12, 8, 12; 59, 43, 139 | 6.1, 3.7, 2.8 |
+| Parcels, whose `arrivals` still takes about 145 ms | 42, 71, 49; 259, 424, 603 | 6.1, 5.5, 4.5 |
+
 ## What stands in the way
 
 - **Cold code and a cold cache.** In the first 20 s of traffic after a build or a restart, the price views lag by up to seconds. With timers on a restarted node, the sorted view's stage took 6.3 s to catch up: it ran for 0.7 s, and waited

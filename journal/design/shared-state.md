@@ -75,6 +75,8 @@ We gave each run 100 s, which was too little, so **the rates without sharing are
 One node now keeps 84 to 98% of its writes. Its reads with six views were measured with a cold JIT compiler, so they show only that no large loss remains.
 **Two partitions miss the target of 80%**, with 58% of the writes and 76% of the reads in one run. We suspect the relay stage that each spine has there, but have no profile.
 
+At 80584697 we repeated the one-node runs on three cores of a heavily oversubscribed machine. They kept 82, 65 and 153% of the reads and 87, 42 and 178% of the writes, which shows only the machine's noise.
+
 In a profile of one node with 36 views under writes alone, projector stages had 15% of the Java samples, the view writer 15%, and the shard node's [checksums](table-checksums.md) 11%, since each spine's filter is evaluated on every row image again.
 
 ## Checks
