@@ -63,7 +63,7 @@ Two nodes of six cores and 6g on an otherwise idle part of a virtual AMD EPYC lo
 We had inferred that the machines which scanned longest in `verify` led the most shards. That was wrong: the jobs already use all replicas, and in the first two minutes, 57 of the 64 machines read 180 to 195 million rows each. Six read fewer, and the slowest that we sampled did so
 at full CPU use, so we infer that those machines were slow. One job scans one shard, and with two shards per machine no job waits that another machine could take. Dividing a shard's scan by key ranges would help, and is not built.
 
-Both removed changes are in the parent of the commit "Remove the pacing of builds by lag, and the sharing of audit scans".
+Both removed changes are in the parent of commit 20239997, "Remove the pacing of builds by lag, and the sharing of audit scans".
 
 ## What remains
 

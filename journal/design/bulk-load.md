@@ -40,8 +40,20 @@ replica. Parsing ISO timestamps without regular expressions cut COPY decoding fr
 
 ## Data at four times memory
 
-[View storage](../../docs/view-storage.md#data-larger-than-memory) has the figures. The median is 34% of the in-memory rate,
+`lockstep bench run --rate 0` with 100,000 customers and 6.5 million orders, on three nodes with one core each of an AMD EPYC
+virtual machine. Each size ran twice, for 15 s after a warm-up of 30 s.
+
+| `--node-memory` | Collector | View data / view memory | Reads/s | Writes/s | Load, s |
+| --- | --- | --- | --- | --- | --- |
+| 7g | ZGC | 0.5 | 92,000; 127,000 | 6,900; 9,500 | 141; 145 |
+| 1400m | G1 | 4.8 | 61,000; 51,000 | 4,600; 3,800 | 254; 309 |
+
+No answer was wrong. The small nodes were short of memory for tables, projectors and the collector too, and their files
+were in the operating system's page cache.
+
+The median is 34% of the in-memory rate,
 and **the aim of half was missed**. Those small nodes were still compiling; one later, longer run reached 38,900 reads/s, or 47%.
+At bbc02a84, with a cold page cache, [the median is 44%](../../docs/view-storage.md#data-larger-than-memory), so the aim is still missed. About 7,500 reads a second needed the files, and each that misses the page cache is repeated on a disk thread. We did not profile that run.
 
 | Finding on 900m nodes | Change | Effect, one run each |
 | --- | --- | --- |

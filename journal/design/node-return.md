@@ -132,8 +132,19 @@ We did not build a window of several chunks. On those machines the sender's link
 
 Our first comparison measured nothing. Its cluster was so young that the emptied node replayed the whole log, and copied neither a snapshot nor a checkpoint. On a machine without idle cores, the replay took 5 to 11 s with either way of loading.
 
-A second attempt ended before any copy had finished, so **neither the read-ahead nor the compression of snapshots has an alternating measurement**. It also restarted one node of eight cores with 3 million orders and 12 s of log, beside a starting cluster.
+A second attempt ended before any copy had finished, so it measured neither the read-ahead nor the compression of snapshots. It also restarted one node of eight cores with 3 million orders and 12 s of log, beside a starting cluster.
 `order_history` replayed in 4.7 and 3.4 s with parallel loading, and in 4.0 and 4.2 s without. **That shows no gain at this size**; only the samples of the full-size run argued for it, so we deleted it ("Load a recovering replica's blocks on one thread again").
+
+A third, at 5c03b34d, emptied one of three nodes of 1g that held 5.7 million rows in four shards and no views. They shared four cores of a busy machine, and a temporary switch shortened their logs, so that every shard needed a snapshot. The variants alternated.
+
+| Disabled | MB that the other two nodes sent | From its start until the node was up, s |
+| --- | --- | --- |
+| Nothing | 335; 238; 238 | 13.3; 8.9; 10.2 |
+| The compression of snapshots | 381; 381; 381 | 8.5; 10.6; 10.9 |
+| Their read-ahead | 238; 238; 238 | 9.3; 10.5; 9.9 |
+
+Compression saves 38% of the bytes, except in the first run, whose excess we did not explain. **Neither change saves time over the loopback interface.** The read-ahead can only hide a round trip, and that kernel could not add a delay, so it still has no
+measured gain. Nor has the read-ahead of checkpoint copies, which this run did not use.
 
 In one run of [the fault schedule](../../docs/guarantees.md#measured-recovery) with all these changes, the worst page p99 during a return with an empty disk was 13 ms instead of 643. The return took 26 s instead of 23, and one with the disk 32 s instead of 19.
 That run also had the fault test's views and clients, and other changes lie between the two. The two other nodes of the emptied node's trio still lost their whole share for their loop delay, and we suspect that this caused the write of 1.6 s.

@@ -91,6 +91,13 @@ The other changes have only counts or simulated times, from their tests:
 | One replica slows down fourfold: the build, in simulated time | Over 4 s | Under 4 s; the faster replica needs about 2.2 |
 | Reads of the store for 50 orders of a new customer, without a key filter | 50 | 2 |
 
+The seek was later measured by itself, at 5c03b34d. One node of two loops loaded 3 million orders, with a temporary switch that ignored its key filters, as a new leader must. The variants alternated on four cores of a busy machine.
+
+| | Without the seek | With it |
+| --- | --- | --- |
+| Loading the orders, s | 10.0; 11.2; 11.8 | 6.8; 7.3; 6.1 |
+| The node's CPU time for them, s | 34; 35; 36 | 21; 21; 19 |
+
 **`IdleQueue` has no measured gain.** With traffic on the four shared cores, the write p99 was 43 to 98 ms without it and 49 to 82 with it, because the nodes waited for cores and not for their loops. The larger pages and windows
 matter only on a network with delay, and were not compared.
 

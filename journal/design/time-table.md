@@ -38,8 +38,8 @@ The targets were 15 minutes for each job, and only `verify` met its target. **No
   All of its replicas finished within the last 70 s.
 - **The rebuild** had about two thirds of its orders in the views when the 540 s of traffic ended. After 86 s more without traffic, it had read nearly all rows, but still had to finish its lookups and catch up. We cancelled it to leave time for `verify`.
   The two generations share the view memory, and block reads rose from 106,000 to 257,000 a second. **In the last 100 s of traffic, both replicas of one view partition fell behind, by up to 22 s**, and up to half of all writes were refused.
-  We did not find out why it was that partition. Two reads failed with `72000`.
-- **`verify`** kept 340 cores busy for a minute. For the next 80 s, half of the machines idled while about twenty scanned. We infer that those led the most shards.
+  [A slow checkpoint was the cause](builds-under-load.md). Two reads failed with `72000`.
+- **`verify`** kept 340 cores busy for a minute. For the next 80 s, half of the machines idled while about twenty scanned. We first inferred that those led the most shards, but [the rows were spread evenly](builds-under-load.md#two-more-changes-from-that-run).
 
 | Mean stage at 100%, ms: median; 90%; slowest machine | 64 machines | During the rebuild | 8 machines, with the same load on each |
 | --- | --- | --- | --- |
