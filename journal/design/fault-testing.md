@@ -222,12 +222,19 @@ then read back half of 4,270 concurrently written files wrongly, and none of 3,0
 
 ## Disk and memory
 
-Means per node in MiB from `testing/soak/run.sh`, in minutes 10 to 20 and in the last ten. The manual's run is of 8145afd. It was
-too short to tell whether its 6% more disk and 2% more resident memory level off.
+Means per node in MiB from `testing/soak/run.sh`, in minutes 10 to 20 and in the last ten.
 
 | Commit | Minutes | Transactions offered per second | Disk | Resident memory |
 | --- | --- | --- | --- | --- |
 | 0.1.0 | 40 | 1,200 | 143, then 142 | 886, then 899 |
 | 2b5fd73, with views in block files | 45 | 2,000 | 148, then 142 | 823, then 841; the maximum 840, then 844 |
+
+A later run, of 8145afd, made 1.7 million transactions on a busy machine. The table has the mean and the maximum per node. The run was
+too short to tell whether its 6% more disk and 2% more resident memory level off.
+
+| Minutes | Disk | Of which the log | Resident memory | Live heap | View memory |
+| --- | --- | --- | --- | --- | --- |
+| 10 to 15 | 149; 171 | 65; 69 | 626; 644 | 172; 241 | 23; 23 |
+| 21 to 26 | 158; 199 | 65; 69 | 641; 655 | 152; 259 | 23; 23 |
 
 Latency and throughput during faults are in [node-return.md](node-return.md).

@@ -7,7 +7,7 @@ blocks on each replica and allocated 2.6 kB. A page descended a B-tree, parsed a
 without deletion, eviction or concurrent readers suggested that both could be 3.5 times cheaper.
 
 **Result: a history page is 2.4 times cheaper and a write 1.8 times. Both miss that goal. Sorted runs became 40% dearer.**
-[View storage](../../docs/view-storage.md#measurements) has the design and the current figures.
+[View storage](../../docs/view-storage.md) has the design, and [Results](#results) the figures.
 
 ## Method
 
@@ -80,6 +80,31 @@ cheaper, but a sorted run costs 0.29 us per row instead of 0.21, because each ch
 
 Of ten mutations of the checks in the lock and cache protocols, the tests caught nine, including the three that need a race within a
 few instructions. The tenth concerns a head that is removed while a reader leaves it.
+
+## Results
+
+The means of 15 iterations of one run of [`ViewStorageBenchmark`](../../docs/view-storage.md#measurements) at commit 69ba27ce with text results, on an AMD EPYC virtual machine, in microseconds.
+
+| Operation | With 6 GiB, of which the caches take 0.8 | With 2 GiB, too little to encode the heads of histories | Bytes allocated |
+| --- | --- | --- | --- |
+| Order history, 20 rows of 12 columns | 4.3 | 7.4 | Under 1 |
+| Seller dashboard, 20 rows of 14 columns | 4.7 | 4.6 | Under 1 |
+| Product page, 1 row | 1.5 | 1.7 | Under 1 |
+| One row of a scan of the order history | 0.31 | 0.30 | Under 1 |
+| Applying one write to all views | 7.9 | 8.3 | 51 |
+| Loading one order into one index, in random order and with its lookups | 1.5 | 1.5 | |
+| Inserting or deleting one row of a sorted run | 0.30; 0.27 | 0.28; 0.27 | 16; 1 |
+
+Memory after `lockstep bench load` on one node, from `lockstep_view_memory_used_bytes`. It covers all six views with their
+lookup tables, directories and head hints, and is divided by 6.5 million orders and two indexes.
+
+| View partitions | Bytes per order and index |
+| --- | --- |
+| 1 | 63 |
+| 128 | 79 |
+
+Index keys are stored twice, so each further byte of an order id adds two. Block metadata on the heap adds one to three. A
+load or rebuild needs more for a while, and that memory stays reserved for later growth: about 60% more after this load.
 
 ## What remains
 

@@ -9,7 +9,7 @@ memory. The goals were 4.5 us per page, under 1 us per one-row page and 3 us per
 This file records the first layout, which met the memory goal while pages cost about three times theirs and a checkout
 about five times. [view-hot-paths.md](view-hot-paths.md) records its successor, which reversed the decision against native
 memory, and [view-partitions.md](view-partitions.md) compares replicated with partitioned views.
-[View storage](../../docs/view-storage.md#measurements) has the current figures.
+[The entry on edits in place](view-in-place.md#results) has later figures.
 
 ## Evidence before the first line
 
