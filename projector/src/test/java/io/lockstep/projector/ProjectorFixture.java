@@ -278,7 +278,6 @@ final class ProjectorFixture {
         updateMergedCuts(cuts -> cuts.compactBefore(cluster.latestCut().number() + 1));
     }
 
-    /** Makes the views that are created from now on look as if another release had started them. */
     private void updateMergedCuts(UnaryOperator<MergedCuts> update) {
         dataflows.replaceAll((_, dataflow) -> dataflow.withMergedCuts(update.apply(dataflow.mergedCuts())));
         cluster.publishMetadata(createMetadata());

@@ -1,11 +1,11 @@
 package io.lockstep.projector.stage;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import io.lockstep.projector.input.InputUnavailableException;
 import io.lockstep.projector.operator.EncodedChange;
 import io.lockstep.projector.operator.FanOutPolicy;
 import io.lockstep.projector.operator.Operator;
@@ -571,11 +571,10 @@ public final class Stage implements StepContext, SharedWatermark.Member {
         if (stepCut == MergedCuts.OPEN) {
             return false;
         }
-        checkState(
-                stepCut == completedCut + 1
-                        || (!isInitialStep() && mergedCuts.findStepEnd(completedCut) == completedCut),
-                "the steps after cut %s are no longer known",
-                completedCut);
+        // An old checkpoint can lie inside the span that has replaced all earlier ones.
+        if (stepCut > completedCut + 1 && (isInitialStep() || mergedCuts.findStepEnd(completedCut) != completedCut)) {
+            throw new InputUnavailableException("the steps after cut " + completedCut + " are no longer known");
+        }
         StageInput.Readiness readiness = prepareInputs();
         awaitsStream = readiness == StageInput.Readiness.AWAITING_STREAM;
         if (awaitsStream || readiness == StageInput.Readiness.UNAVAILABLE || stepCut > latestCut) {
