@@ -135,6 +135,26 @@ class SharedLookupSimulationTest extends ScriptedSimulationBase {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void indexAndSharedTableStayReadableWhileOneLags(boolean stallsSharedTables) {
+        String before = stallAndWrite(stallsSharedTables, Duration.ofSeconds(4));
+
+        assertThat(openSession(1).execute("SELECT * FROM v2 ORDER BY id")).isEqualTo(before);
+        session.sendQuery("SELECT * FROM v2 ORDER BY id");
+        simulation.runFor(Duration.ofMillis(200));
+        assertThat(session.hasResponse()).isFalse();
+        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
+        assertThat(session.awaitResult()).isEqualTo(session.execute(QUERIES.get(2) + " ORDER BY 2"));
+    }
+
+    /** A node keeps the cuts of any lagging replica for 6 s, so only a longer lag needs those of a shared table's users. */
+    @Test
+    void sharedTableKeepsTheCutsOfAnIndexThatLagsForLong() {
+        String before = stallAndWrite(/* stallsSharedTables= */ false, Duration.ofSeconds(9));
+
+        assertThat(openSession(1).execute("SELECT * FROM v2 ORDER BY id")).isEqualTo(before);
+    }
+
+    /** Returns the rows that v2 had before the stall. */
+    private String stallAndWrite(boolean stallsSharedTables, Duration duration) {
         startViews(1, 1);
         long generation = session.queryInt("SELECT generation FROM lockstep.view_builds WHERE view_name = 'v2'");
         String before = session.execute("SELECT * FROM v2 ORDER BY id");
@@ -143,15 +163,9 @@ class SharedLookupSimulationTest extends ScriptedSimulationBase {
         for (int step = 0; step < 20; step++) {
             session.execute("UPDATE products SET price = price + 1 WHERE id = " + step % 12);
             session.execute("DELETE FROM orders WHERE id = " + step);
-            simulation.runFor(Duration.ofMillis(200));
+            simulation.runFor(duration.dividedBy(20));
         }
-
-        assertThat(openSession(1).execute("SELECT * FROM v2 ORDER BY id")).isEqualTo(before);
-        session.sendQuery("SELECT * FROM v2 ORDER BY id");
-        simulation.runFor(Duration.ofMillis(200));
-        assertThat(session.hasResponse()).isFalse();
-        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
-        assertThat(session.awaitResult()).isEqualTo(session.execute(QUERIES.get(2) + " ORDER BY 2"));
+        return before;
     }
 
     @Test
