@@ -50,7 +50,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Unique indexes and referential actions across shards](design/global-constraints.md)
 - [Pacing bulk writes on view lag](design/bulk-writes.md): **superseded** by [backpressure](design/backpressure.md)
 - [Bulk load, and data larger than memory](design/bulk-load.md)
-- [A change of a shard key cannot be atomic](design/key-move-atomicity.md)
+- [A change of a shard key cannot be atomic](design/key-move-atomicity.md): **superseded** by [atomic commit](design/atomic-commit.md)
 - [Migrations](design/migrations.md): its tentative changes are **superseded** by [provisional DDL](design/provisional-ddl.md)
 - [Provisional DDL](design/provisional-ddl.md)
 - [A crash during COMMIT left a refilled table empty](design/single-commit-point.md)
@@ -146,6 +146,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [The deterministic simulator](design/simulator.md)
 - [The duration of CI](design/ci-time.md)
 - [Fault testing: checking a history exactly](design/fault-testing.md)
+- [The independent promise check of release 0.4.0](design/promise-check.md)
 - [Random statements against PostgreSQL](design/random-statements.md)
 - [Tests that had been weakened](design/weakened-tests.md)
 - [Which caveats were faults](design/caveats-as-faults.md)

@@ -24,7 +24,7 @@ public final class ClusterShapeOptions {
     @Option(
             names = "--projector-partitions",
             paramLabel = "N",
-            description = "Partitions of view maintenance; 0 derives them from the nodes and the load.")
+            description = "Partitions of view maintenance; 0 derives them from the nodes.")
     private int projectorPartitions = ClusterSettings.DEFAULT.projectorPartitions();
 
     @Option(
