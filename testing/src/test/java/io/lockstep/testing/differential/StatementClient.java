@@ -2,6 +2,7 @@ package io.lockstep.testing.differential;
 
 import io.lockstep.testing.differential.Outcome.Result;
 import io.lockstep.testing.differential.Outcome.Row;
+import io.lockstep.sql.SqlState;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
@@ -81,7 +82,11 @@ final class StatementClient implements AutoCloseable {
         }
         messages.add(String.valueOf(
                 Objects.requireNonNullElse(failure.getNextException(), failure).getMessage()));
-        return new Outcome(List.of(), failure.getSQLState(), messages);
+        // PostgreSQL 18 gave RESTRICT a SQLSTATE of its own. Lockstep follows version 15.
+        boolean isNewRestrictState = failure.getSQLState().equals("23001")
+                && connection.getMetaData().getDatabaseMajorVersion() >= 18;
+        return new Outcome(
+                List.of(), isNewRestrictState ? SqlState.FOREIGN_KEY_VIOLATION : failure.getSQLState(), messages);
     }
 
     @Override
