@@ -131,6 +131,12 @@ followed and cut over from PostgreSQL 18 as a user without superuser rights, and
 
 The first version ended a batch only by its number of messages. Many wide transactions that each fit could then exceed the limit of one commit together. A batch now also ends once it has outgrown its buffer.
 
+An independent test on PostgreSQL 18 compared every read with the source's state after one transaction, under random writes, savepoints, prepared transactions, rewrites and changes of partitions.
+In two runs at 4ad422e6, with 31 stalls of a real synchronous standby, 10 kills of the follower and 96 new copies, all 24,618 reads were right. Scripted changes beside a stopped follower found two faults:
+
+- An enum label that was renamed and added again, two labels that exchanged their names, and a new attribute of a composite type left wrong values for good, because only the names of labels were compared. A column now stores each label's OID.
+- A partition that was attached with rows, emptied and vacuumed looked unused, so the states before the deletion lacked its rows. Its free space map tells it from one that never had a row. `reltuples` does not, since `ANALYZE` sets it for both.
+
 ## Not built
 
 - Resuming the first copy after the command or the source has failed, since the snapshot is gone.

@@ -6,10 +6,12 @@ import io.lockstep.cli.transfer.Database;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Declaration;
 import io.lockstep.sql.catalog.Namespace;
+import io.lockstep.sql.type.EnumReference;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Derives the statements that bring the cluster's definitions to those of the source. */
@@ -93,7 +95,10 @@ final class Migrations {
             }
             List<String> known =
                     type.labels().stream().filter(existing::hasLabel).toList();
-            if (known.size() < existing.values().size()) {
+            if (known.size() < existing.values().size()
+                    || !Comparators.isInOrder(
+                            known,
+                            Comparator.comparingInt(label -> EnumReference.findLabel(existing.values(), label)))) {
                 throw new CannotFollowException(
                         "a label of enum " + name + " was renamed or removed in the source; in Lockstep, set "
                                 + "followed = false on the tables that use it, drop them and the enum, and start the command again");
@@ -214,6 +219,8 @@ final class Migrations {
             } else if (column.typeOid() != old.typeOid() && !(old.isText() && column.isText())) {
                 // The stored bytes can have another text form in the new type.
                 reason = "has another type in its column " + old.formatName();
+            } else if (!Set.copyOf(column.typeElements()).containsAll(old.typeElements())) {
+                reason = "had a label or attribute changed in the type of its column " + old.formatName();
             }
         }
         if (reason != null) {

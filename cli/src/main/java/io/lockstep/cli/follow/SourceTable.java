@@ -46,6 +46,7 @@ record SourceTable(
      * A column. Its {@code type} in Lockstep is text if the source has an {@code unsupportedType}.
      *
      * @param version changes with each {@code ALTER COLUMN TYPE}, and with some other changes of the column
+     * @param typeElements what the text of stored values depends on: each label of an enum with its OID, or the attributes of a composite type
      * @param castType the type without its modifier, since a cast to that would shorten a value silently
      * @param missingValue the value of the rows that are older than the column, until the table is rewritten
      */
@@ -55,6 +56,7 @@ record SourceTable(
             String version,
             long typeOid,
             int typmod,
+            List<String> typeElements,
             String type,
             String castType,
             @Nullable String unsupportedType,

@@ -53,6 +53,10 @@ SELECT json_build_object(
       'version', coalesce((SELECT 'default ' || oid FROM pg_attrdef WHERE adrelid = c.oid AND adnum = a.attnum), a.xmin::text),
       'typeOid', a.atttypid::bigint,
       'typmod', a.atttypmod,
+      'typeElements', CASE e.typtype
+        WHEN 'e' THEN array(SELECT oid || ' ' || enumlabel FROM pg_enum WHERE enumtypid = e.oid ORDER BY oid)
+        WHEN 'c' THEN ARRAY[array(SELECT attnum FROM pg_attribute WHERE attrelid = e.typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)::text]
+        ELSE '{}' END,
       'type', CASE WHEN supported THEN format_type(t.oid, CASE WHEN e.typname = 'interval' THEN -1
         ELSE greatest(a.atttypmod, d.typmod) END) ELSE 'text' END,
       'castType', CASE WHEN supported THEN format_type(t.oid, -1) ELSE 'text' END,

@@ -1,8 +1,8 @@
 package io.lockstep.testing.differential;
 
+import io.lockstep.sql.SqlState;
 import io.lockstep.testing.differential.Outcome.Result;
 import io.lockstep.testing.differential.Outcome.Row;
-import io.lockstep.sql.SqlState;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;

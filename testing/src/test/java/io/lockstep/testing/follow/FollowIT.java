@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.lockstep.testing.process.Commands;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -17,6 +20,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each kind of change that a source can make, without faults. */
 final class FollowIT extends FollowTestBase {
+    private interface ThrowingRunnable {
+        void run() throws Exception;
+    }
+
     private void loadSource() throws Exception {
         executeInSource(
                 Files.readString(Commands.PROJECT_ROOT.resolve("testing/src/test/resources/clients/followed.sql")));
@@ -164,15 +171,101 @@ final class FollowIT extends FollowTestBase {
         assertSameRows("TABLE events");
         assertThat(readFollowerLog()).doesNotContain("copied again");
 
-        executeInSource("""
+        assertUnchangedUntilNewCopy("TABLE events", () -> executeInSource("""
                 BEGIN; CREATE TABLE february (LIKE events); INSERT INTO february VALUES (1, 2);
-                ALTER TABLE events ATTACH PARTITION february FOR VALUES IN (2); INSERT INTO events VALUES (2, 2); COMMIT""");
+                ALTER TABLE events ATTACH PARTITION february FOR VALUES IN (2); INSERT INTO events VALUES (2, 2); COMMIT"""));
         assertSameRows("TABLE events");
-        executeInSource("""
+        assertUnchangedUntilNewCopy("TABLE events", () -> executeInSource("""
                 BEGIN; CREATE TABLE march (LIKE events) PARTITION BY LIST (id); CREATE TABLE march_rest PARTITION OF march DEFAULT;
                 INSERT INTO march VALUES (1, 3); ALTER TABLE events ATTACH PARTITION march FOR VALUES IN (3);
-                INSERT INTO events VALUES (2, 3); COMMIT""");
+                INSERT INTO events VALUES (2, 3); COMMIT"""));
         assertSameRows("TABLE events");
+    }
+
+    @Test
+    void copiesForAnAttachedPartitionWhoseRowsWereDeletedSince() throws Exception {
+        executeInSource(
+                "CREATE TABLE events (id int, month int, PRIMARY KEY (id, month)) PARTITION BY LIST (month)",
+                "CREATE TABLE u (k int PRIMARY KEY)");
+        startFollower();
+        follower.destroyForcibly().waitFor();
+
+        executeInSource("""
+                BEGIN; CREATE TABLE january (LIKE events); INSERT INTO january VALUES (1, 1);
+                ALTER TABLE events ATTACH PARTITION january FOR VALUES IN (1); INSERT INTO u VALUES (1); COMMIT""", "DELETE FROM january", "VACUUM january");
+
+        // Without a copy, a batch that ends before the deletion would show the row of u without that of january.
+        assertUnchangedUntilNewCopy("TABLE u", this::launchFollower);
+        assertSameRows("SELECT k, (SELECT count(*) FROM events) FROM u");
+    }
+
+    @Test
+    void keepsItsCopyForAnAttachedPartitionThatNeverHadRows() throws Exception {
+        executeInSource("CREATE TABLE events (id int, month int, PRIMARY KEY (id, month)) PARTITION BY LIST (month)");
+        startFollower();
+        follower.destroyForcibly().waitFor();
+
+        executeInSource(
+                "CREATE TABLE january (LIKE events); ALTER TABLE events ATTACH PARTITION january FOR VALUES IN (1)",
+                "VACUUM ANALYZE events");
+        startFollower();
+
+        assertSameRows("TABLE events");
+        assertThat(readFollowerLog()).doesNotContain("copied again");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            ENUM ('paid') | 'paid' | RENAME VALUE 'paid' TO 'settled'; ALTER TYPE sales.item ADD VALUE 'paid'
+            (x int) | ROW(1) | ADD ATTRIBUTE y int
+            """)
+    void copiesATableAgainAfterItsTypeChangesTheTextOfItsValues(String definition, String value, String change)
+            throws Exception {
+        executeInSource(
+                "CREATE SCHEMA sales; CREATE TYPE sales.item AS " + definition,
+                "CREATE TABLE t (k int PRIMARY KEY, v sales.item); INSERT INTO t VALUES (1, " + value + ")");
+        startFollower();
+        follower.destroyForcibly().waitFor();
+
+        executeInSource("ALTER TYPE sales.item " + change, "INSERT INTO t VALUES (2)");
+
+        assertUnchangedUntilNewCopy("TABLE t", this::launchFollower);
+        assertSameRows("TABLE t");
+    }
+
+    @Test
+    void stopsIfEnumLabelsExchangeTheirNames() throws Exception {
+        executeInSource("""
+                CREATE SCHEMA sales; CREATE TYPE sales.status AS ENUM ('a', 'b');
+                CREATE TABLE t (k int PRIMARY KEY, v sales.status); INSERT INTO t VALUES (1, 'a')""");
+        startFollower();
+
+        executeInSource("""
+                BEGIN; ALTER TYPE sales.status RENAME VALUE 'a' TO 'x'; ALTER TYPE sales.status RENAME VALUE 'b' TO 'a';
+                ALTER TYPE sales.status RENAME VALUE 'x' TO 'b'; COMMIT""");
+
+        assertThat(waitForExit(2)).contains("was renamed or removed");
+    }
+
+    /** A new copy waits for the source's open transactions. One of those shows what readers get between {@code change} and the copy. */
+    private void assertUnchangedUntilNewCopy(String sql, ThrowingRunnable change) throws Exception {
+        List<String> expectedRows = queryCluster(sql);
+        long copyCount = countNewCopies();
+        try (Connection connection = postgres.connect()) {
+            connection.setAutoCommit(false);
+            queryRows(connection, "SELECT pg_current_xact_id()");
+            change.run();
+            waitUntil(() -> countNewCopies() > copyCount
+                    || !Set.copyOf(queryCluster(sql)).equals(Set.copyOf(expectedRows)));
+            assertThat(queryCluster(sql)).as(sql).containsExactlyInAnyOrderElementsOf(expectedRows);
+        }
+    }
+
+    private long countNewCopies() throws IOException {
+        return readFollowerLog()
+                .lines()
+                .filter(line -> line.contains("copied again"))
+                .count();
     }
 
     @Test
@@ -200,7 +293,10 @@ final class FollowIT extends FollowTestBase {
         startFollower();
         cluster.execute("CREATE MATERIALIZED VIEW matches AS SELECT k FROM t JOIN u USING (k)");
 
-        executeInSource("BEGIN; " + change + "; INSERT INTO t (k, v) VALUES (2, 2); INSERT INTO u VALUES (2); COMMIT");
+        assertUnchangedUntilNewCopy(
+                "SELECT *, (SELECT count(*) FROM u) FROM t",
+                () -> executeInSource(
+                        "BEGIN; " + change + "; INSERT INTO t (k, v) VALUES (2, 2); INSERT INTO u VALUES (2); COMMIT"));
 
         assertSameRows("TABLE t");
         assertThat(queryCluster("TABLE matches")).containsExactly("2");
