@@ -66,3 +66,26 @@ succeeded and 30% changed or returned rows.
 | c1ac445e | 15 | 15 | 162 | 318,445 | 377,988 | 0 |
 
 That is 2,047,290 statements in 43 minutes, on about 7 cores. Only the last run had every fix.
+
+## The run for 0.4.0
+
+These runs used the server of bbc02a84 and fresh seeds of 1,200 transactions, and took 20 minutes on four shared cores. About 87% of the requests succeeded, and 30% changed or returned rows.
+
+| PostgreSQL | Tuning seed | Seeds | Requests | Statements | Failed seeds |
+| --- | --- | --- | --- | --- | --- |
+| 18 | 72 | 7200000 to 7200035 | 72,429 | 85,675 | 2: the reference to a row's own old key |
+| 18 | none | 8200000 to 8200035 | 71,628 | 84,868 | 0 |
+| 15 | 73 | 7300000 to 7300035 | 71,706 | 85,059 | 0 |
+| 15 | none | 8300000 to 8300035 | 70,736 | 83,813 | 1: the subquery without a matching row |
+
+That is 339,415 statements. An earlier attempt on PostgreSQL 18, from seed 7100000, was stopped after about four minutes and 17 failed seeds. Of those, 15 met that version's new SQLSTATE for `RESTRICT`, `23001`, which the test
+now reads as `23503`. The other two are the last rows below. In no case did both servers succeed with different rows.
+
+| Seed | Statement | PostgreSQL | Lockstep | Status |
+| --- | --- | --- | --- | --- |
+| 7200009, 7200029 | An `UPDATE` changes a row's key and sets its foreign key to the old one, under `ON UPDATE CASCADE` | Succeeds | `23503` | A known issue |
+| 8300010 | An `UPDATE` that matches no row assigns a subquery whose value overflows the column | Succeeds | `22003` | Documented: the subquery runs anyway |
+| 7100015 | An `UPDATE` moves some rows of a cycle of references, and the cascades move the rest | `23503` | Succeeds; a replay left no orphan | Documented: actions precede checks |
+| 7100023 | An upsert inserts a unique value that a later row of the statement frees | `23505` | Succeeds; a replay left no duplicate | Documented: a global index is checked at the end |
+
+`DocumentedDifferences` does not know these cases, since a rule for them would also excuse a missed constraint or a wrong error. So a long run can fail on one of them.
