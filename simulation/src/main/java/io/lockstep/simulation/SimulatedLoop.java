@@ -6,6 +6,7 @@ import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.work.ComputeThread;
 import io.lockstep.runtime.work.TaskTracker;
 import io.lockstep.runtime.work.WorkMeter;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +33,7 @@ public final class SimulatedLoop implements EventLoop {
     private final TaskTracker taskTracker = new TaskTracker();
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
     private final Set<BlockingCall<?>> unstartedCalls = new LinkedHashSet<>();
+    private long backgroundDelayNanos;
     private boolean paused;
     private boolean terminated;
 
@@ -104,6 +106,15 @@ public final class SimulatedLoop implements EventLoop {
     }
 
     @Override
+    public <T> void runInBackground(Callable<T> work, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+        if (backgroundDelayNanos == 0) {
+            runBlocking(work, onSuccess, onFailure);
+        } else {
+            schedule(backgroundDelayNanos, () -> runBlocking(work, onSuccess, onFailure));
+        }
+    }
+
+    @Override
     public <T> void runOnComputeThread(Function<ComputeThread, T> work, Consumer<T> onResult) {
         runBlocking(() -> work.apply(new InlineComputeThread()), onResult, node::halt);
     }
@@ -111,6 +122,11 @@ public final class SimulatedLoop implements EventLoop {
     @Override
     public MemoryPool computationMemory() {
         return computationMemory;
+    }
+
+    /** Delays each later call of {@link #runInBackground}, to model a machine whose requests leave no core idle. */
+    public void setBackgroundDelay(Duration delay) {
+        backgroundDelayNanos = delay.toNanos();
     }
 
     /** Defers all events of this loop until {@link #resume}. */
