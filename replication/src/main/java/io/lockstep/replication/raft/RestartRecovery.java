@@ -119,6 +119,8 @@ final class RestartRecovery {
             if (floor == null && tickCount % WARNING_INTERVAL_TICKS == 0) {
                 LOG.warn("{} cannot recover yet: of nodes {}, only {} have replied", state, contacts, replies.keySet());
             }
+            // The permission to create the group can arrive after the last reply, and a sole member gets none.
+            checkPass();
         } else if (tickCount % RaftTiming.MIN_ELECTION_TICKS == 0) {
             // The only copy of an uncommitted floor may have been lost since; a new round replaces the floor.
             startRound();

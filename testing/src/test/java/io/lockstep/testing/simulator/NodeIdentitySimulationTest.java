@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Processes that must not take part in a cluster, although they have its secret. */
@@ -182,10 +183,13 @@ class NodeIdentitySimulationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 2})
-    void seedsWaitUntilOneHasTheCreationMarkerAndThenDeleteIt(int markedSeedId) throws IOException {
+    @CsvSource({"3, 0", "3, 2", "1, 0"})
+    void seedsWaitUntilOneHasTheCreationMarkerAndThenDeleteIt(int seedCount, int markedSeedId) throws IOException {
         Simulation simulation = new Simulation(Long.getLong("scripted.seed", 1));
-        SimulatedCluster cluster = new SimulatedCluster(simulation, 3, SETTINGS);
+        SimulatedCluster cluster = new SimulatedCluster(simulation, seedCount, SETTINGS);
+        if (seedCount == 1) {
+            cluster.useSoleSeed();
+        }
         cluster.omitCreationMarker();
         try (var _ = SimulationLogFilter.install()) {
             cluster.nodeIds().forEach(cluster::startNode);
