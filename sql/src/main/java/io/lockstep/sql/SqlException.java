@@ -36,12 +36,6 @@ public final class SqlException extends RuntimeException {
         return new SqlException(convertFailure(new MemoryLimitException(pool, byteCount, purpose), purpose));
     }
 
-    /** Returns the 25000 error for a write under a second shard key value. */
-    public static SqlException createSecondShardKeyError() {
-        return new SqlException(
-                SqlState.INVALID_TRANSACTION_STATE, "a transaction can write under only one shard key value");
-    }
-
     public static SqlError convertFailure(Throwable failure) {
         return convertFailure(failure, "internal error");
     }

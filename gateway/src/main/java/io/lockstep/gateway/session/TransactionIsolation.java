@@ -178,7 +178,9 @@ public final class TransactionIsolation {
             throw createIsolationError();
         }
         if (session.settings().isSingleKey()) {
-            throw SqlException.createSecondShardKeyError()
+            throw new SqlException(
+                            SqlState.INVALID_TRANSACTION_STATE,
+                            "a transaction can write under only one shard key value")
                     .withHint("Use one transaction per value, or SET lockstep.atomicity = 'transaction'.");
         }
     }
