@@ -1,12 +1,10 @@
 package io.lockstep.gateway.query;
 
 import com.google.common.collect.Lists;
-import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.CutCoverage;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Snapshot;
 import io.lockstep.gateway.session.TransactionIsolation;
-import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
@@ -28,6 +26,11 @@ public final class ConstraintCheck {
 
     /** Fails with the error of {@code check} if a row violates it. {@code readsOwnWrites} adds the uncommitted writes. */
     public static LoopFuture<Void> checkRows(Session session, Command.RowCheck check, boolean readsOwnWrites) {
+        return runAttempt(session, check, readsOwnWrites, new ExpiredCuts(session));
+    }
+
+    private static LoopFuture<Void> runAttempt(
+            Session session, Command.RowCheck check, boolean readsOwnWrites, ExpiredCuts expiredCuts) {
         Catalog catalog = session.lane().cluster().metadata().catalog();
         Plan plan = check.violations();
         List<Table> storedTables = LockedRows.listScannedTables(plan).stream()
@@ -40,10 +43,9 @@ public final class ConstraintCheck {
                         throw new SqlException(check.error());
                     }
                 })
-                .exceptionallyCompose(failure -> Futures.isError(failure, ShardResult.STALE_PLAN)
-                        ? session.awaitCatalogAfter(catalog.version())
-                                .thenCompose(_ -> checkRows(session, check, readsOwnWrites))
-                        : LoopFuture.failedFuture(failure));
+                .exceptionallyCompose(failure -> expiredCuts
+                        .awaitNewerState(failure, catalog)
+                        .thenCompose(_ -> runAttempt(session, check, readsOwnWrites, expiredCuts)));
     }
 
     /**

@@ -2,8 +2,10 @@ package io.lockstep.gateway.query;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,14 @@ public final class ExpiredCuts {
                         || session.lane().loop().nowNanos() - firstExpiryNanos
                                 < session.settings().waitTimeoutNanos())
                 && Futures.hasSqlState(failure, SqlState.SNAPSHOT_TOO_OLD);
+    }
+
+    /** Completes once the {@code catalog} or the cut that caused {@code failure} has been replaced, and otherwise fails with it. */
+    public LoopFuture<?> awaitNewerState(Throwable failure, Catalog catalog) {
+        if (Futures.isError(failure, ShardResult.STALE_PLAN)) {
+            return session.awaitCatalogAfter(catalog.version());
+        }
+        return canRetry(failure) ? advancePastExpiredCut() : LoopFuture.failedFuture(failure);
     }
 
     public LoopFuture<Void> advancePastExpiredCut() {

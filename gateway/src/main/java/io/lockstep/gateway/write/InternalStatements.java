@@ -36,15 +36,12 @@ final class InternalStatements {
             Session session, Function<Catalog, LoopFuture<Void>> attempt, ExpiredCuts expiredCuts) {
         Catalog catalog = session.lane().cluster().metadata().catalog();
         long progress = session.progress();
-        return Futures.call(() -> attempt.apply(catalog)).exceptionallyCompose(failure -> {
-            boolean isStale = Futures.isError(failure, ShardResult.STALE_PLAN);
-            if (session.progress() != progress || !(isStale || expiredCuts.canRetry(failure))) {
-                return LoopFuture.failedFuture(failure);
-            }
-            LoopFuture<?> delay =
-                    isStale ? session.awaitCatalogAfter(catalog.version()) : expiredCuts.advancePastExpiredCut();
-            return delay.thenCompose(_ -> runAttempt(session, attempt, expiredCuts));
-        });
+        return Futures.call(() -> attempt.apply(catalog))
+                .exceptionallyCompose(failure -> session.progress() == progress
+                        ? expiredCuts
+                                .awaitNewerState(failure, catalog)
+                                .thenCompose(_ -> runAttempt(session, attempt, expiredCuts))
+                        : LoopFuture.failedFuture(failure));
     }
 
     /** Fails as a stale plan once the first table lock that {@code isConflicting} has ended, or succeeds if there is none. */

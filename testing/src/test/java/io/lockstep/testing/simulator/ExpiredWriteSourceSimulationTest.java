@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The shards no longer have the cut at which a write scans its source. */
+/** The shards no longer have the cut at which a write scans its source, or a new constraint its table. */
 class ExpiredWriteSourceSimulationTest extends ScriptedSimulationBase {
     private static final String ADD_TOTAL =
             "UPDATE accounts SET balance = balance + (SELECT sum(amount) FROM bonuses) WHERE id = 1";
@@ -49,6 +49,19 @@ class ExpiredWriteSourceSimulationTest extends ScriptedSimulationBase {
                         "BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 1; " + ADD_TOTAL + "; COMMIT"))
                 .isEmpty();
         assertThat(session.query("TABLE accounts")).isEqualTo("1,121");
+    }
+
+    @Test
+    void newConstraintIsCheckedAtANewerCut() {
+        assertThat(queryWithExpiredCut("ALTER TABLE accounts ADD CHECK (balance > 0)"))
+                .isEmpty();
+        assertThat(session.query("INSERT INTO accounts VALUES (2, 0)")).isEqualTo("ERROR 23514");
+    }
+
+    @Test
+    void violatedConstraintIsRefusedAtANewerCut() {
+        assertThat(queryWithExpiredCut("ALTER TABLE accounts ADD CHECK (balance < 0)"))
+                .isEqualTo("ERROR 23514");
     }
 
     private String queryWithExpiredCut(String sql) {
