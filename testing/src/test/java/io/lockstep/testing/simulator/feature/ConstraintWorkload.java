@@ -19,6 +19,10 @@ final class ConstraintWorkload extends Workload {
     private static final int VALUE_COUNT = 12;
     private static final int PLAYER_COUNT = 16;
     private static final int RECENT_KEY_COUNT = 5;
+
+    /** Each locked shard key value takes over 1 KiB of the pool open_transactions, which has 163 KiB on the smallest node. */
+    private static final int BATCH_KEY_COUNT = 32;
+
     private static final ImmutableMap<String, String> CLAUSES_BY_CHILD = ImmutableMap.of(
             "restricted", "REFERENCES parents (id) ON DELETE RESTRICT",
             "cascaded", "REFERENCES parents (id) ON DELETE CASCADE ON UPDATE CASCADE",
@@ -101,22 +105,60 @@ final class ConstraintWorkload extends Workload {
                 checkEntry("badge", "%d".formatted(value), "badge = " + value);
             }
         }
-        childTables.forEach(table -> awaitUnlocked("DELETE FROM " + table));
-        awaitUnlocked("DELETE FROM parents");
-        awaitUnlocked(
-                "INSERT INTO parents SELECT generate_series(0, %d) ON CONFLICT DO NOTHING".formatted(lastParentId));
-        awaitUnlocked("INSERT INTO %s SELECT g, g FROM generate_series(0, %d) g ON CONFLICT DO NOTHING"
-                .formatted(childTables.getFirst(), lastParentId));
+        childTables.forEach(table -> deleteAllRows(table, lastChildId));
+        deleteAllRows("parents", lastParentId);
+        executeInBatches("INSERT INTO parents SELECT generate_series(%d, %d) ON CONFLICT DO NOTHING", lastParentId);
+        executeInBatches(
+                "INSERT INTO " + childTables.getFirst()
+                        + " SELECT g, g FROM generate_series(%d, %d) g ON CONFLICT DO NOTHING",
+                lastParentId);
+        cluster.waitUntil(SimulatedCluster.RECOVERY_TIMEOUT, this::describeLeakedMemory);
+    }
+
+    private void deleteAllRows(String table, long lastId) {
+        executeInBatches("DELETE FROM " + table + " WHERE id BETWEEN %d AND %d", lastId);
+        executeUntilSuccess("DELETE FROM " + table);
+    }
+
+    /** Covers the ids from 0 to {@code lastId}. {@code sqlFormat} takes the first and the last id of a batch. */
+    private void executeInBatches(String sqlFormat, long lastId) {
+        for (long firstId = 0; firstId <= lastId; firstId += BATCH_KEY_COUNT) {
+            executeUntilSuccess(sqlFormat.formatted(firstId, Math.min(firstId + BATCH_KEY_COUNT - 1, lastId)));
+        }
+        checks.counts().add(ConstraintCheck.CONSTRAINT_LOCKS);
     }
 
     private void awaitUnlocked(String... statements) {
+        executeUntilSuccess(statements);
+        checks.counts().add(ConstraintCheck.CONSTRAINT_LOCKS);
+    }
+
+    private void executeUntilSuccess(String... statements) {
         cluster.waitUntil(SimulatedCluster.RECOVERY_TIMEOUT, () -> {
             Response response = cluster.executeAndWait(
                     simulation.drawElement(cluster.nodeIds()),
                     ObjectArrays.concat("SET lock_timeout = '5s'", statements));
             return response.isSuccess() ? "" : ConstraintCheck.CONSTRAINT_LOCKS + ": " + response;
         });
-        checks.counts().add(ConstraintCheck.CONSTRAINT_LOCKS);
+    }
+
+    /** Returns an empty string if the pool open_transactions is empty on every running node. */
+    private String describeLeakedMemory() {
+        long reservedBytes = cluster.nodeIds().stream()
+                .filter(nodeId -> simulation.node(nodeId).isRunning())
+                .flatMap(nodeId -> simulation
+                        .node(nodeId)
+                        .process()
+                        .metrics()
+                        .find("lockstep.memory.reserved.bytes")
+                        .tag("pool", "open_transactions")
+                        .gauges()
+                        .stream())
+                .mapToLong(gauge -> (long) gauge.value())
+                .sum();
+        return reservedBytes == 0
+                ? ""
+                : ConstraintCheck.CONSTRAINT_LOCKS + ": open_transactions still holds " + reservedBytes + " bytes";
     }
 
     /** A value must be refused exactly if one row has it. */
