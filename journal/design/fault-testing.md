@@ -75,6 +75,8 @@ was absent during part of the replacement. Counts are acknowledged writes and an
 | 0568d94 | 5 machines of one core | 7301 | 12 | 13,000 | 24,000 | Failed `AvailabilityChecker` |
 | 75bf7cc | The same, shortened for lack of machine time, and run by the author of the fixes | 7301 | 4 | 5,900 | 12,000 | Passed |
 
+In the run of 75bf7cc, the background load of 20,000 operations per second saturated the machines, and 31% of it hit the client's 10 s timeout.
+
 From a5c949d on, the five processes had an 8-core virtual machine to themselves, and the nine machines had one continuous
 background run. In the run of 4fb43b0 two recording clients hung in their login to a node that had lost power, because the socket
 timeout began only after the login. We closed those two sockets, and the recorder then read the final state, seven minutes
