@@ -7,13 +7,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.projector.compiler.CompiledStage;
 import io.lockstep.projector.compiler.OperatorResources;
-import io.lockstep.projector.input.InputUnavailableException;
 import io.lockstep.projector.input.ShardSet;
 import io.lockstep.projector.input.TableInput;
 import io.lockstep.projector.operator.EncodedChange;
 import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.ValueTooLargeException;
 import io.lockstep.projector.stage.ExchangeReceiver;
+import io.lockstep.projector.stage.InputUnavailableException;
 import io.lockstep.projector.stage.RowReceiver;
 import io.lockstep.projector.stage.Stage;
 import io.lockstep.projector.stage.StageCheckpoint;

@@ -2,6 +2,7 @@ package io.lockstep.projector.input;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.projector.stage.InputUnavailableException;
 import io.lockstep.protocol.shard.CutAssembler;
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.runtime.memory.LargeArrays;

@@ -1,5 +1,6 @@
 package io.lockstep.projector.input;
 
+import io.lockstep.projector.stage.InputUnavailableException;
 import io.lockstep.protocol.shard.CutAssembler;
 import io.lockstep.sql.SqlException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;

@@ -2,6 +2,7 @@ package io.lockstep.projector.input;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.projector.stage.InputUnavailableException;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ScanPage;
 import io.lockstep.protocol.shard.ShardMessage;

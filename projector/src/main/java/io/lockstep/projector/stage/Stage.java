@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
-import io.lockstep.projector.input.InputUnavailableException;
 import io.lockstep.projector.operator.EncodedChange;
 import io.lockstep.projector.operator.FanOutPolicy;
 import io.lockstep.projector.operator.Operator;

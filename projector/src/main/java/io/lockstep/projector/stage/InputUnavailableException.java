@@ -1,4 +1,4 @@
-package io.lockstep.projector.input;
+package io.lockstep.projector.stage;
 
 /** Reports that the next input of a stage is no longer retained anywhere. */
 public final class InputUnavailableException extends RuntimeException {
