@@ -246,3 +246,8 @@ Each run saturated the nodes for 30 s after 40 s of warm-up, then sent 150,000 o
 
 The median throughput is 5% lower, and one run missed the write limit. The host disturbed both slower runs of the new commit, and the undisturbed one equals the best old ones. So these runs neither show a loss nor rule out
 one of a few percent. No answer was wrong. [A later comparison](three-node-capacity.md) has more runs.
+
+## The questions for the release's runs
+
+On 24 machines with the defaults and 253 million orders: which share of the full load holds the limits, whether the load is still slow, and what faults, stock connections, a rebuild and a backup cost at that size.
+On 200 machines of two cores: whether the same commit carries the full load at all. One machine cannot answer either.
