@@ -65,6 +65,10 @@ at full CPU use, so we infer that those machines were slow. One job scans one sh
 
 Both removed changes are in the parent of commit 20239997, "Remove the pacing of builds by lag, and the sharing of audit scans".
 
+## On 24 machines
+
+With these changes, [a rebuild of 381 million orders under the full load](time-table.md#release-040-on-24-machines) stalled no view partition: the highest lag was 2.6 s. Its views nearly fitted in memory, so it did not test the memory limit as 2 billion orders would. It took 801 s, and 4% of the writes were refused.
+
 ## What remains
 
 - **The stages of one dataflow partition share one event loop.** Stream routing, progress and the deletion of a partition all assume one worker for it.

@@ -1,7 +1,84 @@
 # Where the time goes
 
-The main job is 2 million reads/s and 150,000 writes/s, with 2 billion orders on 64 machines of six cores, or 253 million on 24 of eight. **It is served, but no run has held the limits.** This entry has the latest tables, what stands in the way, and then the earlier tables.
+The main job is 2 million reads/s and 150,000 writes/s, with 253 million orders on 24 machines of eight cores, or 2 billion on 64 of six. **It is served, but the limits hold only at a fifth of it.** This entry has the latest tables, what stands in the way, and then the earlier tables.
 [Measuring a cluster](../../docs/measuring.md) describes the command that prints them.
+
+## Release 0.4.0 on 24 machines
+
+The questions were which share of the full load holds the limits with the defaults, whether the load is still slow, and what faults, stock connections, a rebuild and a backup cost at this size. One machine has neither the links nor the stolen time.
+
+One cluster ran the steps of `bench/schedules/full-load.toml` at bbc02a84, each once. Its only setting was `session`, so it had 64 shards, 8 view partitions of three replicas, and [4 projector partitions](packet-budget.md#the-trial-without-spans).
+[Sizing](../../docs/sizing.md#24-machines) has the latencies. The hosts stole 2% of the median server's CPU time and 23% of the worst one's, so **this cluster was quieter than those of the earlier runs, and a part of the gain over them is the machines'**.
+Of 36 generators, we left out the six that were most starved before the full load, and used the best 16 for the step at 20%. Each had 1,440 write connections, twice as many as before.
+
+| Share of the load | Least at a round trip of 1.2 ms | 20% | 50% | 100% | 100% with a rebuild | ace1ebfd at 100% |
+| --- | --- | --- | --- | --- | --- | --- |
+| Order history, p50 / p99 | 3.7 | 5.4 / 20 | 6.6 / 22 | 8.8 / 46 | 10.5 / 61 | 24 / 135 |
+| Write | 2.4 | 8.1 / 26 | 12 / 43 | 19 / 514 | 27 / 3,293 | 77 / 5,997 |
+| Token read | 6.6 | 18 / 32 | 37 / 62 | 54 / 131 | 90 / 375 | 178 / 754 |
+| `SELECT 1` | 1.2 | 2.4 / 17 | 3.8 / 22 | 6.0 / 43 | 7.6 / 59 | 20 / 100 |
+
+| Mean stage, ms: median; 90%; slowest machine | 20% | 50% | 100% | 100% with a rebuild |
+| --- | --- | --- | --- | --- |
+| `round` | 2.1; 2.4; 2.4 | 2.5; 2.8; 3.2 | 2.8; 4.0; 4.8 | 3.3; 4.8; 5.7 |
+| `commit` | 3.4; 5.3; 7.2 | 6.5; 8.0; 14 | 9.6; 17; 22 | 13; 20; 26 |
+| `report`, of which `cut` | 11; 13; 15, of which 4.2 | 19; 22; 24, of which 8.1 | 26; 31; 33, of which 12 | 29; 33; 41, of which 13 |
+| `input_1`, after the first exchange | 3.0; 3.5; 3.5 | 7.5; 8.6; 9.5 | 15; 29; 46 | Includes the new generation |
+| `input_2`, after the second | 5.9; 6.2; 6.5 | 14; 15; 16 | 23; 26; 27 | 83; 88; 102 |
+| `apply` | 8.4; 9.0; 9.9 | 21; 23; 25 | 37; 40; 42 | 68; 70; 76 |
+
+| The 192 cores | Computing | Sending: the nodes' kernel time; the tunnels | Disk wait | Stolen | Idle | Peer frames/s | Packets/s, in and out |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 20% | 34 | 12; 34 | 2 | 9 | 100 | 144,000 | 700,000 |
+| 50% | 46 | 13; 36 | 1 | 10 | 85 | 123,000 | 940,000 |
+| 100%, for which the least is 9 | 61 | 15; 41 | 1 | 7 | 65 | 122,000 | 1.22 million |
+| 100% with a rebuild | 75 | 17; 40 | 1 | 7 | 50 | 111,000 | 1.24 million |
+| The load | 52 | 9; 13 | 1 | 6 | 112 | | |
+| The first `verify` | 110 | 14; 6 | 0 | 3 | 58 | | |
+
+The least times count as in [the run with 2 billion orders](#two-billion-orders); that of the rebuild uses the 65 idle cores.
+
+| Long job, s | Took | Least | Done: half; 90%; last | Why not faster |
+| --- | --- | --- | --- | --- |
+| Loading 253 million orders with their views | **570**; it was 391 at 2716340f and 717 at ace1ebfd | 21 | 536; 541; 541 | The eight projector machines used about five cores each, with a loop at 83%, and the others 1.5 |
+| `verify` of 381 million orders | 56 | 8 | 52; 52; 52 | |
+| Rebuilding `order_history` with 381 million orders, 600 s of it under the full load | **801** | 29 | The scan's rows: 170; 320; 390 | See below |
+| `verify` of 495 million orders, beside the rebuild's end | 94 | 10 | 90; 90; 90 | |
+| Backing up 552 million rows, of which 110 s beside the rebuild | 287 | | | The four cores of its client were all busy |
+
+Both of these `verify` runs found all views equal, and none of the 2.4 billion checked reads of the twenty minutes was wrong.
+
+- **The load's regression is partly our choice.** With eight projector partitions, the trial loaded 830,000 orders/s, against 790,000 at 2716340f. With four it loaded 540,000, and so did this run.
+- **The load is paced by the faster replica of each projector.** One replica on a slower machine was 230 s behind at its end, and needed three more minutes. Its partition had no current second replica for that time.
+- **The rebuild replaced the clean second ten minutes**, since the first had already missed the limits. No view lagged by over 2.6 s. But the scan ended after 390 s, and the initial content was complete only after 665, when the traffic had ended.
+  The catch-up then took 135 s. From 240 s on, writes were refused in bursts, 4% of all. A profile near the end showed one loop of a projector in the lookup stage, and we infer that this loop delayed the readable generation too.
+  Three reads of a whole history failed with `72000`. The projector machines had up to 22 of their 24 GB of disk in use. **We do not know whether a rebuild ends while the full load continues.**
+
+### Faults at 75%
+
+[The guarantees](../../docs/guarantees.md#measured-recovery) have the table. No answer was wrong, and **every target for time was missed**. The first 6 s had a write p99 of 79 to 127 ms, and it then stayed above 0.5 s until the end.
+
+- **Two trios had no reserve.** One machine lost 40% of its CPU time throughout and led almost nothing. The pause and the slow disk hit the other two of its trio, so one machine led 11,000 to 14,000 writes/s, with up to 77,000 packets/s. The trio of item 3 below did the same without any fault.
+  A queue that the pause had built took 110 s to drain, and hid the costs of the next three faults. Pages kept a p99 of 27 to 80 ms in nearly all of those windows, and up to 261 during the pause.
+- **The last two faults overlapped, by our choice of 60 s between them.** The killed projector node was still recovering when we erased another node of its trio, which also held the same view partition. That left one slow machine to serve an eighth of the reads and to feed two recoveries.
+  Its commits took 200 to 290 ms, and a tenth of all requests timed out until the traffic ended 85 s later. The clients' reads did not move to the other partitions' nodes, which have no copy.
+- **Both nodes became `up` only after the traffic had ended**, 144 and 207 s after their starts. We did not find out which of their roles was last.
+- A `verify` that began while the erased node was recovering found eight views equal. It had finished all jobs of the other two, but had no verdict when we stopped it after 135 s. We do not know what it waited for. Repeated, it found both equal, with 556 million orders, in 73 s.
+
+### What stands in the way
+
+1. **The machines' network.** Each server's packets pass [two single threads](packet-budget.md#the-trial-without-spans), at 50,000 packets and 240 MB a second. With the reads alone and no write, `SELECT 1` had a p99 of 28 ms and pages 38, against a limit of 32;
+   on the median generator pages had 18. With the writes, `SELECT 1` alone has 43. A third of the cores idle, and the busiest loop of a projector uses 60% of one.
+2. **A token read crosses eight links**: the report, two for the cut's commit, the cut's delivery, two exchanges, the frame to the view, and the answer. Three of those wait for the slowest of four pairs. That is 2 ms for each at 20% and 7 ms at 100%,
+   so this limit fails first. Publishing a cut before its commit, or reading without the exchanges, would each need a new proof; neither is built.
+3. **A shard's three replicas are one fixed trio of machines**, so only they can take each other's leaderships. In the trio with the slowest projector machine, two machines lost their shards. The third then led 19,000 to 20,000 writes/s, three times the mean, with
+   89,000 packets/s. The write p99 was 51 to 76 ms in each window of the first 150 s, and up to 7.8 s in those 100 s. We infer the same cause for the other slow windows: the refusals that we sampled came from the trio of the machine with the most stolen time, two of whose nodes also lost their shares. Spreading each node's shards over several trios would help, but multiplies the packets of each round.
+4. **Fixed costs.** The nodes use 45 cores at 20% of the load and 76 at 100%, which is 38 us per read against the target of 25. The increase between the two is 19 us per read. The frames do not fall with the load, since rounds and cuts keep their rate.
+
+Stock connections are bound by the packets too. At 302,000 reads/s, the servers carried 1.5 million packets a second, and a forwarded read spent 24 ms in its gateway; the backup was still running. Offered 503,000, they served about 360,000 with 1.9 million packets.
+Through a gateway on each generator, with 1,536 connections each, the servers had only 680,000 packets a second and committed in 4 ms. There the limit was the generators, whose four cores ran the benchmark, the gateway and the tunnel, and were 76 to 83% busy.
+
+Not run: fewer than 24 machines, a restore, `latest`, and the 2 billion orders on this commit.
 
 ## Two billion orders
 
@@ -150,9 +227,9 @@ Beyond 5 s of lag a session no longer prefers that view's cut, so every pipeline
 
 The last run's direct steps did not start, because one node was still recovering.
 
-## What stands in the way
+## What stood in the way at ace1ebfd
 
-This list is for the run at ace1ebfd on 24 machines, which has not been repeated. Items 2 to 6 have had changes since.
+Items 2 to 6 have had changes since.
 
 1. **The machines' network.** Each sends all packets through one thread, which 25,000 packets/s each way nearly fill. With the reads alone, `SELECT 1` has a p99 of 38 to 67 ms, so the page limit cannot hold on these machines. With writes its median is 6 to 20 ms, and a token read
    crosses about eight links. By our estimate three quarters of the packets are now the clients'.
@@ -246,8 +323,3 @@ Each run saturated the nodes for 30 s after 40 s of warm-up, then sent 150,000 o
 
 The median throughput is 5% lower, and one run missed the write limit. The host disturbed both slower runs of the new commit, and the undisturbed one equals the best old ones. So these runs neither show a loss nor rule out
 one of a few percent. No answer was wrong. [A later comparison](three-node-capacity.md) has more runs.
-
-## The questions for the release's runs
-
-On 24 machines with the defaults and 253 million orders: which share of the full load holds the limits, whether the load is still slow, and what faults, stock connections, a rebuild and a backup cost at that size.
-On 200 machines of two cores: whether the same commit carries the full load at all. One machine cannot answer either.
