@@ -43,6 +43,8 @@ The default gains 27%, 18% and 0% at saturation, although its compilers still to
 Only a node with one event loop keeps the reduced inlining, because its compiler [still ran after 150 s](packed-paths.md#options-that-gained-nothing). Nodes of two or three loops pay with a slower
 first minute: the start and the first load took 8 to 9 s longer. Their time to meet the limits after a restart was not measured again; the earlier entry has 4 to 18 s with the default, against 6 to 8.
 
+At the standard size, [the release](release-comparison.md) then saturated at the rate of d454a023, which has the reduced inlining. This change was not measured by itself at that size.
+
 ## Not built
 
 | Change | Why not |
