@@ -80,6 +80,23 @@ Through a gateway on each generator, with 1,536 connections each, the servers ha
 
 Not run: fewer than 24 machines, a restore, `latest`, and the 2 billion orders on this commit.
 
+## Release 0.4.0 on 200 machines of two cores
+
+The question was whether the same commit carries the full load on many small machines. **It does not**: [sizing](../../docs/sizing.md#200-small-machines) has the result of the one run. The defaults gave 66 view partitions and 32 projector partitions.
+One server's samples are missing.
+
+| Load | Computing | Sending: the nodes' kernel time; the tunnels | Stolen | Idle | Packets/s | Cuts/s | `commit`; `report`; `input_1`; `input_2`; `apply` on the median machine, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 50% | 81 | 32; 139 | 31 | 111 | 1.9 million | 13 | 14; 109; 125; 352; 329 |
+| 100%, for which the least is 9 | 77 | 33; 137 | 36 | 111 | 2.3 million | 16 | 19; 100; 190; 467; 441 |
+
+- **The tunnels used more CPU time than the nodes**, and a node's loops waited for a core for longer than they ran: 0.62 cores against a busiest loop of 0.22.
+- **Each exchange took 125 to 280 ms.** With 32 partitions a consumer follows one replica of each producer, so we infer that every cut waits twice for the slowest of 32 machines. The stages of the slowest projector lagged by 3 to 8 s.
+  The views then lagged by about a second, at which writes are refused. We had no time to try fewer projector partitions, which the 24 machines suggest.
+- **The first load failed.** It began 10 s after the nodes were ready, with 800 connections to all 200 nodes and 13 million orders. It repeated 1,671 statements, mostly for shards without a responsive leader or with a full queue, and gave up after four minutes, when
+  99.8% of the orders were stored. The controller's leader changed nine times meanwhile, and 59 nodes were marked slow. Each `COPY` has rows for all 64 leaders, and we infer that the 12,800 links between gateways and leaders overloaded the leaders' machines.
+  After a `DROP` of the tables, eleven connections loaded 2.6 million orders in 25 s without a retry.
+
 ## Two billion orders
 
 One run of `bench/schedules/two-billion.toml` on 384 cores, for [this question](two-billion-orders.md#the-question-for-the-first-run). It began at 11d541d7, and from the restart on also had the fix for the crash and 32 pages of
