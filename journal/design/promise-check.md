@@ -59,28 +59,31 @@ Three kinds aimed at the new changes:
 | de689382 | 6, with dedicated roles | 13 | 38,406 | 130,685 | **Failed P1's 30 s**, and a large write got no answer for 70 s meanwhile |
 | de689382 | The same: a kill, and later the loss of another disk | 2 | 28,104 | 98,717 | **Failed P1's 30 s** |
 | de689382 | The same, with the optimizing compiler | 2 | 20,359 | 75,720 | Passed |
+| a45ae3ef | 3, with the benchmark at 4,700 reads/s | 20 | 40,624 | 215,100 | Passed |
+| dbc1b814 | The same | 14 | 29,777 | 151,314 | Passed |
+| dbc1b814 | **5 machines** of four cores at 89%, with the benchmark at 54,000 reads/s and 2,200 writes/s | 10 | 36,994 | 208,335 | Passed, apart from [a fault of the check](#faults-of-the-check-itself) |
 
 The counts omit the benchmark's traffic, and 24 reads that allowed too many states to check. Two further runs on d915f1d7 were stopped at the deadlock below, so their records were not checked. **No run lost a write or gave a wrong answer.**
 
 | Promise | Checked in those runs |
 | --- | --- |
-| P1 | 341,773 acknowledged writes, 82,826 probes, and 23,033 reads more than 30 s after all nodes were `up` |
-| P2 | 137,506 reads with another session's token |
-| P3 | 854,641 reads. Views that sort, filter or sum by a joined value had 143,700 |
-| P4 | 778,609 reads |
-| P5 | 23,488 reads of a replaced view or during a rebuild, beside 498 rebuilds and other schema statements |
-| P6 | 140,390 cuts, and 15,719 searches for orphans |
+| P1 | 449,168 acknowledged writes, 117,705 probes, and 33,385 reads more than 30 s after all nodes were `up` |
+| P2 | 192,037 reads with another session's token |
+| P3 | 1,188,703 reads. Views that sort, filter or sum by a joined value had 201,907 |
+| P4 | 1,074,103 reads |
+| P5 | 33,758 reads of a replaced view or during a rebuild, beside 622 rebuilds and other schema statements |
+| P6 | 194,577 cuts, and 20,936 searches for orphans |
 | P7 | In each of the two stopped runs, a row was changed in a view's files with valid checksums. The audit reported it 36 s after the node's start. The node served the wrong row until then, and never afterwards. |
-| P8 | 640,325 reads |
-| P9 | 99,157 transfers, 239,168 reads, 96,588 states of a feed, and 47 backups |
-| Definite errors, linearizable keys | 55,190 refused writes, and 225,959 keyed reads |
-| Constraints | 60,607 checks of unique values, and 57,228 writes of parents and children |
-| Large entries | 1,034 transactions, and 16,574 small writes on their keys |
+| P8 | 907,291 reads |
+| P9 | 125,441 transfers, 323,702 reads, 122,691 states of a feed, and 65 backups |
+| Definite errors, linearizable keys | 73,367 refused writes, and 308,311 keyed reads |
+| Constraints | 81,347 checks of unique values, and 75,834 writes of parents and children |
+| Large entries | 1,260 transactions, and 22,370 small writes on their keys |
 
 Two more workloads on bbc02a84 compared views with their queries in one read-only transaction, and found no difference. One had 27 builds over 600,000 rows, each with a kill, a hung disk or a
 cancellation, and 58 comparisons. The other had 2,841 pages of nine views by price during repricing and 10 faults. The first reported a row that was left out of its query, and the second a server whose builds skip a shard.
 
-After five kills of a lock holder's node, the 15 waiters got their locks in 0.06 to 0.81 s. Three took over 0.5 s, on the saturated cores.
+After six kills of a lock holder's node, the 18 waiters got their locks in 0.06 to 0.81 s. Three took over 0.5 s, on the saturated cores.
 
 ## Findings
 
@@ -106,7 +109,8 @@ was too large a change for this release.
 
 ### Faults of the check itself
 
-- On separate machines, 80 requests got no answer within 70 s. Each had been sent in the last 7 s before a power loss of its node, which closes no connection. The clients now use TCP keepalive, and keep that limit.
+- A power loss closes no connection. So in the first run on separate machines, 80 requests that had been sent in the last 7 s before one got no answer within the check's limit of 70 s. With TCP keepalive, the second run had one: a
+  scanning write that had waited for 21 s when its node lost power; others succeeded after up to 34 s. Its first probe, at 20 s, was presumably answered, and the next comes 75 s later.
 - A node reported two corrupt files after a power loss, and restored them from its peers. The harness had copied its old disk without a sync.
 
 ## Not covered
