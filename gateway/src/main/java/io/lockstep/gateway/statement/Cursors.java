@@ -2,6 +2,7 @@ package io.lockstep.gateway.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.feed.ChangeFeed;
 import io.lockstep.gateway.query.RowSources;
 import io.lockstep.gateway.query.StatementContext;
@@ -104,6 +105,11 @@ final class Cursors {
                         session,
                         command.rowCount(),
                         command.isMove() ? (_, _) -> {} : destination.createRowEncoder(session))
+                // Planning FETCH again would not restart the cursor's query.
+                .exceptionallyCompose(failure -> LoopFuture.failedFuture(
+                        Futures.isError(failure, ShardResult.STALE_PLAN)
+                                ? new SqlException(SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: a relation of cursor \"" + command.cursorName() + "\" has been replaced")
+                                : failure))
                 .thenAccept(rowCount ->
                         CommandTags.writeCompletion(session.output(), command.isMove() ? "MOVE" : "FETCH", rowCount));
     }

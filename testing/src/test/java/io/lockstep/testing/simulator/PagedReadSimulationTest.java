@@ -79,6 +79,21 @@ class PagedReadSimulationTest extends ScriptedSimulationBase {
                 .isZero();
     }
 
+    @Test
+    void cursorWhoseGenerationIsGoneReportsAnExpiredCut() {
+        session.execute(
+                "BEGIN",
+                "DECLARE pages CURSOR FOR SELECT id, repeat('x', 100) FROM history WHERE customer_id = 1",
+                "FETCH 1 FROM pages");
+        simulation.network().partition(List.of(GATEWAY_ID), List.of(0, 1, 2));
+        openSession(0).execute("REFRESH MATERIALIZED VIEW history");
+        runForSeconds(120);
+        simulation.network().heal();
+        runForSeconds(10);
+
+        assertThat(session.query("FETCH ALL FROM pages")).isEqualTo("ERROR 72000");
+    }
+
     private String queryAcrossRestart(String sql) {
         AtomicBoolean hasRequestedSecondPage = new AtomicBoolean();
         simulation.network().setInterceptor((sender, _, message) -> {
