@@ -136,6 +136,7 @@ product. A new entry gets a line here, and marks the entries that it supersedes.
 - [Scale-out](design/scale-out.md)
 - [Where the time goes](design/time-table.md)
 - [Release 0.4.0 against d454a023, PostgreSQL and Valkey](design/release-comparison.md)
+- [The checks of release 0.4.0](design/release-checks.md)
 - [Three nodes: what the new checks cost, and why a rate stops holding](design/three-node-capacity.md)
 - [Tail latency, and where the CPU goes](design/tail-latency.md)
 - [A node's first minutes](design/warm-up.md): its choice of inlining is **superseded** by [the next entry](design/inlining.md)

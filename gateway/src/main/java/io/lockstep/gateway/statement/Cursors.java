@@ -108,7 +108,10 @@ final class Cursors {
                 // Planning FETCH again would not restart the cursor's query.
                 .exceptionallyCompose(failure -> LoopFuture.failedFuture(
                         Futures.isError(failure, ShardResult.STALE_PLAN)
-                                ? new SqlException(SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: a relation of cursor \"" + command.cursorName() + "\" has been replaced")
+                                ? new SqlException(
+                                        SqlState.SNAPSHOT_TOO_OLD,
+                                        "snapshot too old: a relation of cursor \"" + command.cursorName()
+                                                + "\" has been replaced")
                                 : failure))
                 .thenAccept(rowCount ->
                         CommandTags.writeCompletion(session.output(), command.isMove() ? "MOVE" : "FETCH", rowCount));
